@@ -117,8 +117,11 @@ The [docs](../README.md) describe the present.
 | | [folder-evidence](folder-evidence.md) | What happened to a folder while nobody watched it |
 | | [going-back](going-back.md) | Going back to periods that wrong clocks skipped |
 | | [device-ids](device-ids.md) | Which device an id means |
-| | [appeals](appeals.md) | Why a refused area has no appeal to the verifier |
-| | Leads: [cluster](leads-cluster.md), [deliveries](leads-deliveries.md), [networks](leads-networks.md), [payments](leads-payments.md), [proofs](leads-proofs.md), [schedules](leads-schedules.md) | The verdict on each suspicion |
+| | [appeals](appeals.md) | A refused area's appeal to the verifier |
+| | [cautious-sets](cautious-sets.md) | Where sets lost room, and what took it back |
+| | [unheeded-switches](unheeded-switches.md) | A store that a tie's last feeder may still command |
+| | [strict-tests](strict-tests.md) | Tests that had been loosened, and what that hid |
+| | Leads: [cluster](leads-cluster.md), [deliveries](leads-deliveries.md), [gateway](leads-gateway.md), [networks](leads-networks.md), [outputs](leads-outputs.md), [payments](leads-payments.md), [proofs](leads-proofs.md), [schedules](leads-schedules.md), [sets](leads-sets.md), [stores](leads-stores.md) | The verdict on each suspicion |
 | | [limits](limits.md) | What no fix can lift, and where the manual differs from the brief |
 | | [bugs](bugs/README.md) | Every known bug, with its cause and its fix |
 

@@ -11,47 +11,34 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [copied-export-drops-outage](copied-export-drops-outage.md) | 1 | open |
 | [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | open |
-| [late-switch-hides-neighbours-orders](late-switch-hides-neighbours-orders.md) | 1 | open |
-| [misnamed-list-goes-unseen](misnamed-list-goes-unseen.md) | 1 | open |
 | [queued-forecasts-pass-for-one](queued-forecasts-pass-for-one.md) | 1 | open |
 | [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | open |
-| [takeover-forgets-lost-master](takeover-forgets-lost-master.md) | 1 | open |
-| [appended-crl-is-ignored](appended-crl-is-ignored.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
-| [fixed-export-refused](fixed-export-refused.md) | 2 | open |
-| [fraction-spoils-whole-period](fraction-spoils-whole-period.md) | 2 | open |
 | [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 2 | open |
-| [mending-misses-outputs](mending-misses-outputs.md) | 2 | open |
+| [lower-ratings-called-renumbering](lower-ratings-called-renumbering.md) | 2 | open |
 | [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | open |
 | [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | open |
 | [slow-restore-holds-successor](slow-restore-holds-successor.md) | 2 | open |
-| [small-load-fails-foreseen-change](small-load-fails-foreseen-change.md) | 2 | open |
-| [stale-list-of-new-standby-stands](stale-list-of-new-standby-stands.md) | 2 | open |
-| [tiny-revision-waives-room](tiny-revision-waives-room.md) | 2 | open |
 | [unlike-plants-trade-ids](unlike-plants-trade-ids.md) | 2 | open |
-| [whole-export-over-restart-drops-outage](whole-export-over-restart-drops-outage.md) | 2 | open |
-| [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | open |
-| [coverage-fell](coverage-fell.md) | 3 | open |
 | [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
-| [early-gate-falls-back](early-gate-falls-back.md) | 3 | open |
-| [import-refuses-time-ranges](import-refuses-time-ranges.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
 | [leap-switch-outranks-later-switch](leap-switch-outranks-later-switch.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
-| [outage-bares-rising-load](outage-bares-rising-load.md) | 3 | open |
+| [new-store-called-damaged](new-store-called-damaged.md) | 3 | open |
 | [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
-| [restated-row-unverifiable](restated-row-unverifiable.md) | 3 | open |
-| [second-converter-ignored](second-converter-ignored.md) | 3 | open |
+| [steep-curve-refused-under-error](steep-curve-refused-under-error.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
+| [abandoned-put-by-fast-meter](abandoned-put-by-fast-meter.md) | 1 | fixed |
+| [abandoned-put-undoes-charge-correction](abandoned-put-undoes-charge-correction.md) | 1 | fixed |
 | [abandoned-put-undoes-later-delivery](abandoned-put-undoes-later-delivery.md) | 1 | fixed |
+| [abandoned-put-undoes-meter-correction](abandoned-put-undoes-meter-correction.md) | 1 | fixed |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
 | [amended-schedule-claims-security](amended-schedule-claims-security.md) | 1 | fixed |
 | [amendment-cancels-the-only-good-solve](amendment-cancels-the-only-good-solve.md) | 1 | fixed |
@@ -91,7 +78,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [converted-plant-has-endless-q](converted-plant-has-endless-q.md) | 1 | fixed |
 | [converted-rating-too-high](converted-rating-too-high.md) | 1 | fixed |
 | [converted-ratings-cut-to-58-percent](converted-ratings-cut-to-58-percent.md) | 1 | fixed |
+| [copied-export-drops-outage](copied-export-drops-outage.md) | 1 | fixed |
 | [copied-state-displaces-running-area](copied-state-displaces-running-area.md) | 1 | fixed |
+| [correction-from-gateways-file-ignored](correction-from-gateways-file-ignored.md) | 1 | fixed |
 | [corrections-wipe-period-between](corrections-wipe-period-between.md) | 1 | fixed |
 | [counted-names-hide-moved-branch](counted-names-hide-moved-branch.md) | 1 | fixed |
 | [couplers-hide-renumbering](couplers-hide-renumbering.md) | 1 | fixed |
@@ -103,6 +92,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [curve-peak-passes-unseen](curve-peak-passes-unseen.md) | 1 | fixed |
 | [cut-settings-lose-limit](cut-settings-lose-limit.md) | 1 | fixed |
 | [damaged-pack-replaces-archived](damaged-pack-replaces-archived.md) | 1 | fixed |
+| [damaged-pages-replace-standbys](damaged-pages-replace-standbys.md) | 1 | fixed |
 | [dangling-link-drops-input](dangling-link-drops-input.md) | 1 | fixed |
 | [dead-bus-shown-live](dead-bus-shown-live.md) | 1 | fixed |
 | [dead-link-overrules-later-row](dead-link-overrules-later-row.md) | 1 | fixed |
@@ -124,6 +114,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [enrol-swaps-terms](enrol-swaps-terms.md) | 1 | fixed |
 | [error-passes-exchange-limit](error-passes-exchange-limit.md) | 1 | fixed |
 | [error-refuses-mesh](error-refuses-mesh.md) | 1 | fixed |
+| [export-over-restart-drops-correction](export-over-restart-drops-correction.md) | 1 | fixed |
 | [failed-log-line-blinds-area](failed-log-line-blinds-area.md) | 1 | fixed |
 | [failed-read-never-retried](failed-read-never-retried.md) | 1 | fixed |
 | [failed-sync-counts-as-saved](failed-sync-counts-as-saved.md) | 1 | fixed |
@@ -148,6 +139,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [forged-day-proved](forged-day-proved.md) | 1 | fixed |
 | [former-cluster-returns](former-cluster-returns.md) | 1 | fixed |
 | [found-file-misordered](found-file-misordered.md) | 1 | fixed |
+| [fresh-list-taken-for-restore](fresh-list-taken-for-restore.md) | 1 | fixed |
 | [full-disk-locks-out-successor](full-disk-locks-out-successor.md) | 1 | fixed |
 | [full-disk-log-crashes-area](full-disk-log-crashes-area.md) | 1 | fixed |
 | [future-charge-while-down](future-charge-while-down.md) | 1 | fixed |
@@ -183,12 +175,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-amendment-drops-ramps](late-amendment-drops-ramps.md) | 1 | fixed |
 | [late-clock-of-two-stops-all](late-clock-of-two-stops-all.md) | 1 | fixed |
 | [late-dated-mean-pays-wrong-period](late-dated-mean-pays-wrong-period.md) | 1 | fixed |
+| [late-delivery-skips-cycle](late-delivery-skips-cycle.md) | 1 | fixed |
 | [late-echo-flips-tie](late-echo-flips-tie.md) | 1 | fixed |
 | [late-news-undoes-set-feeder](late-news-undoes-set-feeder.md) | 1 | fixed |
 | [late-order](late-order.md) | 1 | fixed |
 | [late-pass-counts-whole-period](late-pass-counts-whole-period.md) | 1 | fixed |
 | [late-reading-overfills-account](late-reading-overfills-account.md) | 1 | fixed |
 | [late-retry-outranks-newer](late-retry-outranks-newer.md) | 1 | fixed |
+| [late-switch-hides-neighbours-orders](late-switch-hides-neighbours-orders.md) | 1 | fixed |
 | [later-period-withdraws-first](later-period-withdraws-first.md) | 1 | fixed |
 | [leader-clock-denies-all](leader-clock-denies-all.md) | 1 | fixed |
 | [leap-readings-block-going-back](leap-readings-block-going-back.md) | 1 | fixed |
@@ -214,6 +208,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
 | [minute-late-mean-pays-next-period](minute-late-mean-pays-next-period.md) | 1 | fixed |
 | [misnamed-devices-certified](misnamed-devices-certified.md) | 1 | fixed |
+| [misnamed-list-goes-unseen](misnamed-list-goes-unseen.md) | 1 | fixed |
 | [misnamed-ties-ignored](misnamed-ties-ignored.md) | 1 | fixed |
 | [more-sun-fails-schedule](more-sun-fails-schedule.md) | 1 | fixed |
 | [moved-gateway-keeps-dropped-point](moved-gateway-keeps-dropped-point.md) | 1 | fixed |
@@ -252,6 +247,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [operator-reads-grid-figures](operator-reads-grid-figures.md) | 1 | fixed |
 | [other-end-overrules-open-row](other-end-overrules-open-row.md) | 1 | fixed |
 | [other-gateway-ends-wiped-hold](other-gateway-ends-wiped-hold.md) | 1 | fixed |
+| [outage-before-gate-drops-security](outage-before-gate-drops-security.md) | 1 | fixed |
 | [outage-day-gets-no-schedule](outage-day-gets-no-schedule.md) | 1 | fixed |
 | [outage-hides-dead-area](outage-hides-dead-area.md) | 1 | fixed |
 | [outputs-flip-at-reserve](outputs-flip-at-reserve.md) | 1 | fixed |
@@ -306,6 +302,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [renumbering-moves-areas](renumbering-moves-areas.md) | 1 | fixed |
 | [renumbering-unnoticed](renumbering-unnoticed.md) | 1 | fixed |
 | [repeated-row-corrects-nothing](repeated-row-corrects-nothing.md) | 1 | fixed |
+| [repeated-row-dies-with-standby](repeated-row-dies-with-standby.md) | 1 | fixed |
 | [replaced-cluster-strands-clients](replaced-cluster-strands-clients.md) | 1 | fixed |
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
 | [replaced-twin-counts-again](replaced-twin-counts-again.md) | 1 | fixed |
@@ -325,12 +322,16 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-seals-cut-list](restart-seals-cut-list.md) | 1 | fixed |
 | [restart-with-ties-unverifiable](restart-with-ties-unverifiable.md) | 1 | fixed |
 | [restarted-majority-waits](restarted-majority-waits.md) | 1 | fixed |
+| [restore-drops-outage-unseen](restore-drops-outage-unseen.md) | 1 | fixed |
+| [restore-forgets-open-breaker](restore-forgets-open-breaker.md) | 1 | fixed |
 | [restore-keeps-damaged-packs](restore-keeps-damaged-packs.md) | 1 | fixed |
 | [restore-steps-lock-out-renewed](restore-steps-lock-out-renewed.md) | 1 | fixed |
 | [restore-takes-abandoned-upgrade](restore-takes-abandoned-upgrade.md) | 1 | fixed |
 | [restore-undone](restore-undone.md) | 1 | fixed |
+| [restored-folder-undoes-meter-correction](restored-folder-undoes-meter-correction.md) | 1 | fixed |
 | [restored-pair-forgets](restored-pair-forgets.md) | 1 | fixed |
 | [restored-pair-ignores-landmark](restored-pair-ignores-landmark.md) | 1 | fixed |
+| [restored-pair-runs-on-stale-list](restored-pair-runs-on-stale-list.md) | 1 | fixed |
 | [retired-replica-signs-renewals](retired-replica-signs-renewals.md) | 1 | fixed |
 | [retirement-drops-last-readings](retirement-drops-last-readings.md) | 1 | fixed |
 | [retries-prolong-outage](retries-prolong-outage.md) | 1 | fixed |
@@ -381,11 +382,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [spur-outage-no-schedule](spur-outage-no-schedule.md) | 1 | fixed |
 | [stale-clock-hides-lost-outputs](stale-clock-hides-lost-outputs.md) | 1 | fixed |
 | [stale-guard-keeps-schedule-dear](stale-guard-keeps-schedule-dear.md) | 1 | fixed |
+| [stale-outputs-pass-for-valid](stale-outputs-pass-for-valid.md) | 1 | fixed |
 | [stale-upload-list-erases](stale-upload-list-erases.md) | 1 | fixed |
 | [stale-whole](stale-whole.md) | 1 | fixed |
 | [standby-and-back](standby-and-back.md) | 1 | fixed |
 | [standby-forgets-its-readings](standby-forgets-its-readings.md) | 1 | fixed |
 | [standby-gateway-undoes-breaker](standby-gateway-undoes-breaker.md) | 1 | fixed |
+| [standby-gateway-undoes-correction](standby-gateway-undoes-correction.md) | 1 | fixed |
 | [standby-has-other-grid](standby-has-other-grid.md) | 1 | fixed |
 | [standby-input-gives-way](standby-input-gives-way.md) | 1 | fixed |
 | [standby-loses-newer-input](standby-loses-newer-input.md) | 1 | fixed |
@@ -410,6 +413,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [switched-spare-counts-as-regulating](switched-spare-counts-as-regulating.md) | 1 | fixed |
 | [switching-row-shifts](switching-row-shifts.md) | 1 | fixed |
 | [takeover-brings-back-old-row](takeover-brings-back-old-row.md) | 1 | fixed |
+| [takeover-forgets-lost-master](takeover-forgets-lost-master.md) | 1 | fixed |
 | [takeover-forgets-moved-branch](takeover-forgets-moved-branch.md) | 1 | fixed |
 | [takeover-loses-charge-reading](takeover-loses-charge-reading.md) | 1 | fixed |
 | [takeover-loses-tie-switch](takeover-loses-tie-switch.md) | 1 | fixed |
@@ -427,6 +431,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
 | [two-stale-copies-forget](two-stale-copies-forget.md) | 1 | fixed |
 | [undone-step-revives-older-list](undone-step-revives-older-list.md) | 1 | fixed |
+| [unheld-island-called-secure](unheld-island-called-secure.md) | 1 | fixed |
 | [unit-swap-called-lost-limit](unit-swap-called-lost-limit.md) | 1 | fixed |
 | [unkeepable-supply-breaks-grid](unkeepable-supply-breaks-grid.md) | 1 | fixed |
 | [unknown-charger-told-to-draw](unknown-charger-told-to-draw.md) | 1 | fixed |
@@ -441,6 +446,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unstated-supply-overloads](unstated-supply-overloads.md) | 1 | fixed |
 | [unused-row-ends-wiped-hold](unused-row-ends-wiped-hold.md) | 1 | fixed |
 | [unused-row-erases-others-point](unused-row-erases-others-point.md) | 1 | fixed |
+| [unverifiable-period-gets-unbooked-outputs](unverifiable-period-gets-unbooked-outputs.md) | 1 | fixed |
 | [unwritable-outputs-go-unbooked](unwritable-outputs-go-unbooked.md) | 1 | fixed |
 | [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed |
 | [upgrade-fills-gap-from-one-row](upgrade-fills-gap-from-one-row.md) | 1 | fixed |
@@ -448,6 +454,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [upgraded-area-drops-late-rows](upgraded-area-drops-late-rows.md) | 1 | fixed |
 | [void-leader](void-leader.md) | 1 | fixed |
 | [volt-watt](volt-watt.md) | 1 | fixed |
+| [waiting-standby-misses-deadline](waiting-standby-misses-deadline.md) | 1 | fixed |
 | [watt-series-skews-responses](watt-series-skews-responses.md) | 1 | fixed |
 | [wide-surplus-unproven](wide-surplus-unproven.md) | 1 | fixed |
 | [wipe-forgets-open-breaker](wipe-forgets-open-breaker.md) | 1 | fixed |
@@ -456,6 +463,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [wiped-replica-joins-trial](wiped-replica-joins-trial.md) | 1 | fixed |
 | [wiped-state-forgets-charge](wiped-state-forgets-charge.md) | 1 | fixed |
 | [wiped-while-running](wiped-while-running.md) | 1 | fixed |
+| [withheld-outputs-booked-as-followed](withheld-outputs-booked-as-followed.md) | 1 | fixed |
 | [wrong-clock-start-skips-cycles](wrong-clock-start-skips-cycles.md) | 1 | fixed |
 | [zeroed-record-denied](zeroed-record-denied.md) | 1 | fixed |
 | [zeroed-record-never-mended](zeroed-record-never-mended.md) | 1 | fixed |
@@ -465,13 +473,17 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [aged-charge-file-idles-running-battery](aged-charge-file-idles-running-battery.md) | 2 | fixed |
 | [agreeing-gateways-leave-tie-disputed](agreeing-gateways-leave-tie-disputed.md) | 2 | fixed |
 | [alarms-vanish-when-silent](alarms-vanish-when-silent.md) | 2 | fixed |
+| [answer-revives-old-reading](answer-revives-old-reading.md) | 2 | fixed |
 | [api-hides-running-period](api-hides-running-period.md) | 2 | fixed |
+| [appeal-takes-minutes](appeal-takes-minutes.md) | 2 | fixed |
+| [appended-crl-is-ignored](appended-crl-is-ignored.md) | 2 | fixed |
 | [archive-keeps-damage](archive-keeps-damage.md) | 2 | fixed |
 | [archive-never-flows-back](archive-never-flows-back.md) | 2 | fixed |
 | [area-runs-through-restore](area-runs-through-restore.md) | 2 | fixed |
 | [areas-share-state](areas-share-state.md) | 2 | fixed |
 | [audit-locks-out-old-area](audit-locks-out-old-area.md) | 2 | fixed |
 | [backup-cannot-go-back](backup-cannot-go-back.md) | 2 | fixed |
+| [backup-drops-last-meter-rows](backup-drops-last-meter-rows.md) | 2 | fixed |
 | [backup-takes-other-cluster](backup-takes-other-cluster.md) | 2 | fixed |
 | [bad-sector-stops-all](bad-sector-stops-all.md) | 2 | fixed |
 | [bad-sector-stops-standbys-archive](bad-sector-stops-standbys-archive.md) | 2 | fixed |
@@ -529,6 +541,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [fallback-address-changes-view](fallback-address-changes-view.md) | 2 | fixed |
 | [fallback-clamped-silently](fallback-clamped-silently.md) | 2 | fixed |
 | [fallback-fails-inside-set](fallback-fails-inside-set.md) | 2 | fixed |
+| [falling-forecast-waives-room](falling-forecast-waives-room.md) | 2 | fixed |
 | [far-scheduler-idle](far-scheduler-idle.md) | 2 | fixed |
 | [fast-boot-reading-believed](fast-boot-reading-believed.md) | 2 | fixed |
 | [fast-clock-leaves-stores-idle](fast-clock-leaves-stores-idle.md) | 2 | fixed |
@@ -542,10 +555,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [feasible-plan-left-out](feasible-plan-left-out.md) | 2 | fixed |
 | [first-device-has-no-point](first-device-has-no-point.md) | 2 | fixed |
 | [fitted-curve-forces-output](fitted-curve-forces-output.md) | 2 | fixed |
+| [fixed-export-refused](fixed-export-refused.md) | 2 | fixed |
 | [flapping-tie-blocks-result](flapping-tie-blocks-result.md) | 2 | fixed |
 | [follower-clock-denies-client](follower-clock-denies-client.md) | 2 | fixed |
 | [forecast-loses-load-column](forecast-loses-load-column.md) | 2 | fixed |
 | [form-again-claims-all](form-again-claims-all.md) | 2 | fixed |
+| [fraction-spoils-whole-period](fraction-spoils-whole-period.md) | 2 | fixed |
 | [fresh-proof-called-damaged](fresh-proof-called-damaged.md) | 2 | fixed |
 | [fuelled-plant-taken-for-wind](fuelled-plant-taken-for-wind.md) | 2 | fixed |
 | [full-disk-keeps-old-schedule](full-disk-keeps-old-schedule.md) | 2 | fixed |
@@ -556,6 +571,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [future-row-believed-in-next-file](future-row-believed-in-next-file.md) | 2 | fixed |
 | [future-row-returns-after-a-gap](future-row-returns-after-a-gap.md) | 2 | fixed |
 | [gateway-drops-oldest-samples](gateway-drops-oldest-samples.md) | 2 | fixed |
+| [gateway-erases-late-rows](gateway-erases-late-rows.md) | 2 | fixed |
 | [gateway-has-no-revocation](gateway-has-no-revocation.md) | 2 | fixed |
 | [gateway-link-loss-unseen](gateway-link-loss-unseen.md) | 2 | fixed |
 | [gateway-readings-cannot-be-corrected](gateway-readings-cannot-be-corrected.md) | 2 | fixed |
@@ -574,6 +590,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [hopeless-search-holds-up](hopeless-search-holds-up.md) | 2 | fixed |
 | [hung-disk-keeps-area](hung-disk-keeps-area.md) | 2 | fixed |
 | [hung-follower-blinds-scheduler](hung-follower-blinds-scheduler.md) | 2 | fixed |
+| [hung-inputs-raise-no-fault](hung-inputs-raise-no-fault.md) | 2 | fixed |
 | [hunting-taps-leave-band](hunting-taps-leave-band.md) | 2 | fixed |
 | [hurried-schedule-breaks-ramps-for-security](hurried-schedule-breaks-ramps-for-security.md) | 2 | fixed |
 | [hurried-schedule-passes-ramps](hurried-schedule-passes-ramps.md) | 2 | fixed |
@@ -601,6 +618,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-pass-counts-lost-minutes](late-pass-counts-lost-minutes.md) | 2 | fixed |
 | [late-pass-has-no-outputs](late-pass-has-no-outputs.md) | 2 | fixed |
 | [late-reading-undoes-fast-meter](late-reading-undoes-fast-meter.md) | 2 | fixed |
+| [late-reading-unpays-other-area](late-reading-unpays-other-area.md) | 2 | fixed |
 | [late-result-stalls-area](late-result-stalls-area.md) | 2 | fixed |
 | [late-switch-moves-section](late-switch-moves-section.md) | 2 | fixed |
 | [late-tags-drop-meter-values](late-tags-drop-meter-values.md) | 2 | fixed |
@@ -633,6 +651,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [mat-sheds-refused-limits](mat-sheds-refused-limits.md) | 2 | fixed |
 | [mended-outputs-lack-room](mended-outputs-lack-room.md) | 2 | fixed |
 | [mended-refusal-sticks](mended-refusal-sticks.md) | 2 | fixed |
+| [mending-misses-outputs](mending-misses-outputs.md) | 2 | fixed |
 | [misread-lets-new-faults-in](misread-lets-new-faults-in.md) | 2 | fixed |
 | [missed-gate-hides-overload](missed-gate-hides-overload.md) | 2 | fixed |
 | [missing-result-no-alarm](missing-result-no-alarm.md) | 2 | fixed |
@@ -704,9 +723,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [regulator-bank-outside-outer](regulator-bank-outside-outer.md) | 2 | fixed |
 | [regulator-step-underrated](regulator-step-underrated.md) | 2 | fixed |
 | [rehearsal-boots-oust-live](rehearsal-boots-oust-live.md) | 2 | fixed |
+| [rehearsal-displaces-stored-proof](rehearsal-displaces-stored-proof.md) | 2 | fixed |
 | [rehearsal-landmark-stops-live](rehearsal-landmark-stops-live.md) | 2 | fixed |
 | [reimported-plant-meets-old-row](reimported-plant-meets-old-row.md) | 2 | fixed |
 | [removed-tie-stops-area](removed-tie-stops-area.md) | 2 | fixed |
+| [repeated-reading-is-dated-later](repeated-reading-is-dated-later.md) | 2 | fixed |
 | [replay-keeps-older-event](replay-keeps-older-event.md) | 2 | fixed |
 | [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
@@ -717,6 +738,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-out-of-touch-withdraws-outputs](restart-out-of-touch-withdraws-outputs.md) | 2 | fixed |
 | [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md) | 2 | fixed |
 | [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
+| [restore-falls-back-to-old-log](restore-falls-back-to-old-log.md) | 2 | fixed |
 | [restore-locks-out-standby](restore-locks-out-standby.md) | 2 | fixed |
 | [restore-then-revoke-locks-out](restore-then-revoke-locks-out.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed |
@@ -725,8 +747,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
 | [returned-store-told-to-pump](returned-store-told-to-pump.md) | 2 | fixed |
 | [returned-unit-ignores-its-meter](returned-unit-ignores-its-meter.md) | 2 | fixed |
+| [returning-machine-disputes-tie](returning-machine-disputes-tie.md) | 2 | fixed |
 | [returning-replica-erases-last-copy](returning-replica-erases-last-copy.md) | 2 | fixed |
 | [returning-replica-revives-dead-area](returning-replica-revives-dead-area.md) | 2 | fixed |
+| [returning-standby-takes-stored-name](returning-standby-takes-stored-name.md) | 2 | fixed |
 | [returning-unit-false-ramp-violation](returning-unit-false-ramp-violation.md) | 2 | fixed |
 | [revoke-half-done-in-upgrade](revoke-half-done-in-upgrade.md) | 2 | fixed |
 | [revoke-needs-a-record](revoke-needs-a-record.md) | 2 | fixed |
@@ -757,6 +781,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-start-lifts-deadline](slow-start-lifts-deadline.md) | 2 | fixed |
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
+| [small-load-fails-foreseen-change](small-load-fails-foreseen-change.md) | 2 | fixed |
 | [spare-column-voids-old-proofs](spare-column-voids-old-proofs.md) | 2 | fixed |
 | [spare-copy-takes-over-area](spare-copy-takes-over-area.md) | 2 | fixed |
 | [spare-point-holds-wiped-area](spare-point-holds-wiped-area.md) | 2 | fixed |
@@ -765,9 +790,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [split-slopes-cancel](split-slopes-cancel.md) | 2 | fixed |
 | [split-trade-jumps-band](split-trade-jumps-band.md) | 2 | fixed |
 | [stale-concession-leaves-grid-insecure](stale-concession-leaves-grid-insecure.md) | 2 | fixed |
+| [stale-list-of-new-standby-stands](stale-list-of-new-standby-stands.md) | 2 | fixed |
 | [standby-cable-refused](standby-cable-refused.md) | 2 | fixed |
 | [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
 | [standby-hides-tie-switch](standby-hides-tie-switch.md) | 2 | fixed |
+| [standby-hides-unwritable-outputs](standby-hides-unwritable-outputs.md) | 2 | fixed |
 | [standby-keeps-abandoned-proof](standby-keeps-abandoned-proof.md) | 2 | fixed |
 | [standby-restart-lets-renewal-end-link](standby-restart-lets-renewal-end-link.md) | 2 | fixed |
 | [star-taps-refused](star-taps-refused.md) | 2 | fixed |
@@ -794,6 +821,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [ties-in-series](ties-in-series.md) | 2 | fixed |
 | [tight-ramps-break-solve](tight-ramps-break-solve.md) | 2 | fixed |
 | [timeline-drops-events](timeline-drops-events.md) | 2 | fixed |
+| [tiny-revision-waives-room](tiny-revision-waives-room.md) | 2 | fixed |
 | [tolerant-set-is-a-stump](tolerant-set-is-a-stump.md) | 2 | fixed |
 | [two-puts-both-accepted](two-puts-both-accepted.md) | 2 | fixed |
 | [tx-dc-line-backwards](tx-dc-line-backwards.md) | 2 | fixed |
@@ -814,6 +842,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [upgraded-area-refuses-own-files](upgraded-area-refuses-own-files.md) | 2 | fixed |
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
 | [weak-parallel-line-left-insecure](weak-parallel-line-left-insecure.md) | 2 | fixed |
+| [whole-export-over-restart-drops-outage](whole-export-over-restart-drops-outage.md) | 2 | fixed |
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
 | [wiped-replica-joins-rehearsal](wiped-replica-joins-rehearsal.md) | 2 | fixed |
@@ -827,8 +856,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [api-cannot-renumber-switching](api-cannot-renumber-switching.md) | 3 | fixed |
 | [audit-takes-twice-its-days](audit-takes-twice-its-days.md) | 3 | fixed |
 | [autumn-hour-stops-meter](autumn-hour-stops-meter.md) | 3 | fixed |
+| [backlog-keeps-new-proofs-from-store](backlog-keeps-new-proofs-from-store.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [buyer-waits-for-sellers-files](buyer-waits-for-sellers-files.md) | 3 | fixed |
+| [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
 | [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | fixed |
 | [claim-ignores-answered-heartbeats](claim-ignores-answered-heartbeats.md) | 3 | fixed |
@@ -843,6 +874,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [console-refuses-metrics](console-refuses-metrics.md) | 3 | fixed |
 | [converter-ends-in-traceback](converter-ends-in-traceback.md) | 3 | fixed |
 | [costs-from-spreadsheet-refused](costs-from-spreadsheet-refused.md) | 3 | fixed |
+| [coverage-fell](coverage-fell.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
 | [curve-bend-stops-curtailment](curve-bend-stops-curtailment.md) | 3 | fixed |
 | [curves-behind-loops-refused](curves-behind-loops-refused.md) | 3 | fixed |
@@ -850,11 +882,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [cut-and-restart-blocks-backups](cut-and-restart-blocks-backups.md) | 3 | fixed |
 | [cut-leader-blocks-backups](cut-leader-blocks-backups.md) | 3 | fixed |
 | [cut-off-area-hides-stale-input](cut-off-area-hides-stale-input.md) | 3 | fixed |
+| [cut-off-area-hides-unjudged-period](cut-off-area-hides-unjudged-period.md) | 3 | fixed |
 | [cut-off-area-stays-healthy](cut-off-area-stays-healthy.md) | 3 | fixed |
 | [cut-off-scheduler-stays-healthy](cut-off-scheduler-stays-healthy.md) | 3 | fixed |
 | [deleted-landmark-still-blocks](deleted-landmark-still-blocks.md) | 3 | fixed |
 | [drill-blames-right-fallback](drill-blames-right-fallback.md) | 3 | fixed |
 | [drill-redates-switch](drill-redates-switch.md) | 3 | fixed |
+| [early-gate-falls-back](early-gate-falls-back.md) | 3 | fixed |
 | [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | fixed |
 | [end-charge-ignores-spread](end-charge-ignores-spread.md) | 3 | fixed |
 | [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
@@ -899,6 +933,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [imbalance-hides-angle-excess](imbalance-hides-angle-excess.md) | 3 | fixed |
 | [import-refuses-even-labels](import-refuses-even-labels.md) | 3 | fixed |
 | [import-refuses-more-labels](import-refuses-more-labels.md) | 3 | fixed |
+| [import-refuses-time-ranges](import-refuses-time-ranges.md) | 3 | fixed |
 | [import-refuses-wind-series](import-refuses-wind-series.md) | 3 | fixed |
 | [import-series-of-elements](import-series-of-elements.md) | 3 | fixed |
 | [import-simbench-controllers](import-simbench-controllers.md) | 3 | fixed |
@@ -929,6 +964,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | fixed |
 | [new-tie-withdraws-outputs](new-tie-withdraws-outputs.md) | 3 | fixed |
 | [newer-network-fakes-missed-input](newer-network-fakes-missed-input.md) | 3 | fixed |
+| [no-holes-end-pruning](no-holes-end-pruning.md) | 3 | fixed |
+| [no-tube-shrinks-every-witness](no-tube-shrinks-every-witness.md) | 3 | fixed |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | fixed |
 | [old-chp-newer-forecast-refused](old-chp-newer-forecast-refused.md) | 3 | fixed |
 | [old-false-outer-passes-check](old-false-outer-passes-check.md) | 3 | fixed |
@@ -936,6 +973,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [older-forecast-replaces-kept-rows](older-forecast-replaces-kept-rows.md) | 3 | fixed |
 | [one-error-refused](one-error-refused.md) | 3 | fixed |
 | [orders-use-up-refreezes](orders-use-up-refreezes.md) | 3 | fixed |
+| [outage-bares-rising-load](outage-bares-rising-load.md) | 3 | fixed |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | fixed |
 | [overload-alarm-hidden](overload-alarm-hidden.md) | 3 | fixed |
 | [override-spent-on-torn-replica](override-spent-on-torn-replica.md) | 3 | fixed |
@@ -966,11 +1004,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | fixed |
 | [restart-admits-refused-forecast](restart-admits-refused-forecast.md) | 3 | fixed |
 | [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
+| [restated-row-unverifiable](restated-row-unverifiable.md) | 3 | fixed |
 | [restored-registry-strands-switch](restored-registry-strands-switch.md) | 3 | fixed |
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
 | [rolled-back-archive-store-gets-no-pages](rolled-back-archive-store-gets-no-pages.md) | 3 | fixed |
 | [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | fixed |
 | [scheduler-metrics-show-old-schedule](scheduler-metrics-show-old-schedule.md) | 3 | fixed |
+| [second-converter-ignored](second-converter-ignored.md) | 3 | fixed |
 | [second-startdt-sends-no-image](second-startdt-sends-no-image.md) | 3 | fixed |
 | [second-upgrade-waits](second-upgrade-waits.md) | 3 | fixed |
 | [secure-label-hides-lost-load](secure-label-hides-lost-load.md) | 3 | fixed |
@@ -984,6 +1024,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [slow-own-clock-stays](slow-own-clock-stays.md) | 3 | fixed |
 | [slow-upload-displaces-area](slow-upload-displaces-area.md) | 3 | fixed |
 | [small-change-withdraws-outputs](small-change-withdraws-outputs.md) | 3 | fixed |
+| [small-converter-denies-power-flow](small-converter-denies-power-flow.md) | 3 | fixed |
 | [sound-old-backup-called-damaged](sound-old-backup-called-damaged.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
@@ -999,6 +1040,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | fixed |
 | [stuck-keys-block-empty-replica](stuck-keys-block-empty-replica.md) | 3 | fixed |
 | [submit-limits-not-ignored](submit-limits-not-ignored.md) | 3 | fixed |
+| [successor-reports-overtaken-switch](successor-reports-overtaken-switch.md) | 3 | fixed |
 | [successor-waits-for-unchanged-list](successor-waits-for-unchanged-list.md) | 3 | fixed |
 | [survivor-stops-restored](survivor-stops-restored.md) | 3 | fixed |
 | [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | fixed |
