@@ -85,16 +85,16 @@ impl Feeder {
         self.read(period, |row| Complex::new(row[0], row[1]))
     }
 
-    /// The exchange at the middle of the band. Rows that have columns for its ends promise it only for those.
-    pub fn made(&self, period: i32) -> Option<Complex> {
+    /// The exchange at the middle of the band. An area that `warns` of the band promises it only for the columns of its ends.
+    pub fn made(&self, period: i32, warns: bool) -> Option<Complex> {
         let told = self.read(period, |row| match *row {
-            [_, _, p, q, p_high, q_high, ..] => Complex::new(p + p_high, q + q_high) / 2.0,
+            [_, _, p, q, p_high, q_high, ..] if warns => Complex::new(p + p_high, q + q_high) / 2.0,
             _ => Complex::new(row[0], row[1]),
         })?;
         Some(self.current(period, &told, 1.0).conj())
     }
 
-    fn read(&self, period: i32, output: fn(&[f64]) -> Complex) -> Option<Told> {
+    fn read(&self, period: i32, output: impl Fn(&[f64]) -> Complex) -> Option<Told> {
         let folder = self.outputs.as_ref()?;
         let read = |name| std::fs::read_to_string(folder.join(name)).unwrap_or_default();
         let (text, time) = (read("running.csv") + &read("now.csv"), start_of(period));

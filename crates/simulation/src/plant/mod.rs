@@ -331,6 +331,8 @@ impl Run {
         if running.as_ref().is_none_or(|it| it.paused) {
             return;
         }
+        let warns =
+            (self.status(self.followed())).is_some_and(|it| it.warnings.contains_key("band"));
         for period in self.feeder.period()..self.open {
             let Some(told) = self.feeder.told(period) else {
                 continue;
@@ -342,7 +344,7 @@ impl Run {
                     .made
                     .entry(period as u64 + 1)
                     .or_default()
-                    .extend(self.feeder.made(period)),
+                    .extend(self.feeder.made(period, warns)),
                 Ok(()) => {}
                 Err(cause) => {
                     (self.world.failures).push(format!("at {}, {cause}", self.feeder.time))
