@@ -4,17 +4,23 @@ Testers and developers, all models, left these. None has been shown to break a p
 
 | part | lead | from |
 | --- | --- | --- |
-| | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
+| Drills | The replay may blame right outputs, if a plant is a few W under its available sun (`flat_out_mw`) | Seen once |
 | Sets | Sunny low-voltage grids can lose two fifths of their outline to pulls, though power flows find room at every witness | Seen |
 | | `referee rolling` is negative on two weak networks | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
-| Payments | A statement after a whole fleet's backfill is untimed, and so is `explain` over its events | Reading |
+| Payments | Several runs of `explain` over a day of a fleet's events may use up an area's tokens. An area's own late reading, for a period that was passed and then skipped again, may unpay it | Reading |
+| | A gateway's next sample overwrites a refused meter file, and clears the refusal | Reading |
 | | Corrections at different copies may be misordered if most replicas' clocks step back, or a machine on a wrong clock reboots before it learns the time | Reading |
+| Gateway | A master's cut of up to 35 s goes unbooked if one connects again first. A wiped area forgets its master if the registry was restored from before that | Reading |
+| Restores | A starting area may briefly follow an earlier schedule under an unconfirmed tie. One that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
+| Deliveries | A former list with an old date is dropped if it reaches only a stopped standby, within 10 s of its whole folder. Two forecasts that are written in place between two looks may pass for one. An abandoned `PUT` of `ties.csv` may dispute a tie | Reading |
+| | With wrong clocks and `trial = true`, a load lost 10 of 309 corrections and left two ties disputed | Seen once |
 | Certificates | `revoke --keep` misses an unrecorded certificate that is dated over a day ahead. A sale's revocation goes by date alone | Reading |
-| Networks | [Four more](leads-networks.md) are unfixed | Reading |
+| Networks | [Four suspicions](leads-networks.md) are unfixed | Reading |
 | | While a refused case lies in the folder, an ordinary outage list may wait for it | Reading |
 | Scheduler | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
+| | A refreeze may drop the alarm of a schedule that lacks a late delivery. On a read-only disk, `GET /outputs` may serve an old schedule | Reading |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | Optimiser | On `case179_goc`, a trip that overloads a branch was said to leave no power flow, though a damped Newton's method finds one. On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once each |
 | | The topologies take memory for each contingency, island and distinct set of outages | Reading |

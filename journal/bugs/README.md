@@ -13,9 +13,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | --- | --- | --- |
 | [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | open |
 | [queued-forecasts-pass-for-one](queued-forecasts-pass-for-one.md) | 1 | open |
+| [queued-readings-are-lost](queued-readings-are-lost.md) | 1 | open |
+| [queued-switch-is-lost](queued-switch-is-lost.md) | 1 | open |
+| [repeated-row-dies-with-restart](repeated-row-dies-with-restart.md) | 1 | open |
 | [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 2 | open |
+| [later-outputs-outlast-their-charge](later-outputs-outlast-their-charge.md) | 2 | open |
 | [lower-ratings-called-renumbering](lower-ratings-called-renumbering.md) | 2 | open |
 | [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | open |
 | [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | open |
@@ -25,10 +29,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | open |
-| [leap-switch-outranks-later-switch](leap-switch-outranks-later-switch.md) | 3 | open |
+| [moved-gateway-cant-go-back-to-files](moved-gateway-cant-go-back-to-files.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [new-store-called-damaged](new-store-called-damaged.md) | 3 | open |
+| [old-count-silences-live-area](old-count-silences-live-area.md) | 3 | open |
 | [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
 | [steep-curve-refused-under-error](steep-curve-refused-under-error.md) | 3 | open |
@@ -109,6 +114,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [early-restore-undone](early-restore-undone.md) | 1 | fixed |
 | [early-switch-is-dropped](early-switch-is-dropped.md) | 1 | fixed |
 | [easier-stored-day-passes-check](easier-stored-day-passes-check.md) | 1 | fixed |
+| [either-way-passes-one-way](either-way-passes-one-way.md) | 1 | fixed |
 | [empty-battery-told-to-give](empty-battery-told-to-give.md) | 1 | fixed |
 | [ended-period-rewritten](ended-period-rewritten.md) | 1 | fixed |
 | [enrol-swaps-terms](enrol-swaps-terms.md) | 1 | fixed |
@@ -166,9 +172,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [import-charge-offset](import-charge-offset.md) | 1 | fixed |
 | [import-commands-fixed-plant](import-commands-fixed-plant.md) | 1 | fixed |
 | [import-ignores-capability-curve](import-ignores-capability-curve.md) | 1 | fixed |
+| [import-misdates-ranges-and-hours](import-misdates-ranges-and-hours.md) | 1 | fixed |
 | [import-rescales-plant-forecast](import-rescales-plant-forecast.md) | 1 | fixed |
 | [import-row-labels](import-row-labels.md) | 1 | fixed |
 | [import-scale-factor](import-scale-factor.md) | 1 | fixed |
+| [import-squeezes-hour-labels](import-squeezes-hour-labels.md) | 1 | fixed |
 | [import-wind-loses-error](import-wind-loses-error.md) | 1 | fixed |
 | [journal-less-standby-gives-way](journal-less-standby-gives-way.md) | 1 | fixed |
 | [large-backup-keeps-damage](large-backup-keeps-damage.md) | 1 | fixed |
@@ -218,6 +226,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [nameless-trial-outranks-live](nameless-trial-outranks-live.md) | 1 | fixed |
 | [national-grid-no-schedule](national-grid-no-schedule.md) | 1 | fixed |
 | [near-deliveries-swap](near-deliveries-swap.md) | 1 | fixed |
+| [new-admin-locks-out-old-clients](new-admin-locks-out-old-clients.md) | 1 | fixed |
 | [new-case-lifts-ramps](new-case-lifts-ramps.md) | 1 | fixed |
 | [new-file-name-hides-renumbering](new-file-name-hides-renumbering.md) | 1 | fixed |
 | [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | fixed |
@@ -263,6 +272,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [parallel-ratios-overload](parallel-ratios-overload.md) | 1 | fixed |
 | [passes-on-replaced-forecast](passes-on-replaced-forecast.md) | 1 | fixed |
 | [pause-brings-back-old-row](pause-brings-back-old-row.md) | 1 | fixed |
+| [pause-merges-staged-forecasts](pause-merges-staged-forecasts.md) | 1 | fixed |
 | [paused-gateway-recloses-breaker](paused-gateway-recloses-breaker.md) | 1 | fixed |
 | [percent-share-clipped](percent-share-clipped.md) | 1 | fixed |
 | [photovoltaic-taken-as-firm](photovoltaic-taken-as-firm.md) | 1 | fixed |
@@ -275,6 +285,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [price-change-drops-outputs](price-change-drops-outputs.md) | 1 | fixed |
 | [proof-in-neither-archive](proof-in-neither-archive.md) | 1 | fixed |
 | [pruning-takes-new-proofs-pages](pruning-takes-new-proofs-pages.md) | 1 | fixed |
+| [queued-forecast-takes-later-unit](queued-forecast-takes-later-unit.md) | 1 | fixed |
+| [quick-forecasts-withdraw-outputs](quick-forecasts-withdraw-outputs.md) | 1 | fixed |
 | [raw-admittance-load-turned-round](raw-admittance-load-turned-round.md) | 1 | fixed |
 | [raw-classic-link-q-made-up](raw-classic-link-q-made-up.md) | 1 | fixed |
 | [raw-idle-vsc-loses-all](raw-idle-vsc-loses-all.md) | 1 | fixed |
@@ -323,8 +335,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-with-ties-unverifiable](restart-with-ties-unverifiable.md) | 1 | fixed |
 | [restarted-majority-waits](restarted-majority-waits.md) | 1 | fixed |
 | [restore-drops-outage-unseen](restore-drops-outage-unseen.md) | 1 | fixed |
+| [restore-forgets-earlier-tie](restore-forgets-earlier-tie.md) | 1 | fixed |
 | [restore-forgets-open-breaker](restore-forgets-open-breaker.md) | 1 | fixed |
 | [restore-keeps-damaged-packs](restore-keeps-damaged-packs.md) | 1 | fixed |
+| [restore-revives-replaced-list](restore-revives-replaced-list.md) | 1 | fixed |
 | [restore-steps-lock-out-renewed](restore-steps-lock-out-renewed.md) | 1 | fixed |
 | [restore-takes-abandoned-upgrade](restore-takes-abandoned-upgrade.md) | 1 | fixed |
 | [restore-undone](restore-undone.md) | 1 | fixed |
@@ -332,6 +346,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restored-pair-forgets](restored-pair-forgets.md) | 1 | fixed |
 | [restored-pair-ignores-landmark](restored-pair-ignores-landmark.md) | 1 | fixed |
 | [restored-pair-runs-on-stale-list](restored-pair-runs-on-stale-list.md) | 1 | fixed |
+| [restored-tie-misleads-neighbour](restored-tie-misleads-neighbour.md) | 1 | fixed |
 | [retired-replica-signs-renewals](retired-replica-signs-renewals.md) | 1 | fixed |
 | [retirement-drops-last-readings](retirement-drops-last-readings.md) | 1 | fixed |
 | [retries-prolong-outage](retries-prolong-outage.md) | 1 | fixed |
@@ -366,6 +381,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [short-downtime-overloads-line](short-downtime-overloads-line.md) | 1 | fixed |
 | [shortage-passes-capability-curve](shortage-passes-capability-curve.md) | 1 | fixed |
 | [silent-rollback-keeps-account](silent-rollback-keeps-account.md) | 1 | fixed |
+| [sliding-file-erases-own-rows](sliding-file-erases-own-rows.md) | 1 | fixed |
 | [slight-overload-unproven](slight-overload-unproven.md) | 1 | fixed |
 | [slow-boot-undoes-later-delivery](slow-boot-undoes-later-delivery.md) | 1 | fixed |
 | [slow-clock-restart-unbooks](slow-clock-restart-unbooks.md) | 1 | fixed |
@@ -475,6 +491,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [alarms-vanish-when-silent](alarms-vanish-when-silent.md) | 2 | fixed |
 | [answer-revives-old-reading](answer-revives-old-reading.md) | 2 | fixed |
 | [api-hides-running-period](api-hides-running-period.md) | 2 | fixed |
+| [appeal-outruns-budget](appeal-outruns-budget.md) | 2 | fixed |
 | [appeal-takes-minutes](appeal-takes-minutes.md) | 2 | fixed |
 | [appended-crl-is-ignored](appended-crl-is-ignored.md) | 2 | fixed |
 | [archive-keeps-damage](archive-keeps-damage.md) | 2 | fixed |
@@ -667,8 +684,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
 | [number-in-title-refuses-forecast](number-in-title-refuses-forecast.md) | 2 | fixed |
 | [old-date-hides-cut](old-date-hides-cut.md) | 2 | fixed |
+| [old-disk-console-expires](old-disk-console-expires.md) | 2 | fixed |
 | [old-disk-scheduler-expires](old-disk-scheduler-expires.md) | 2 | fixed |
 | [old-disk-standby-expires](old-disk-standby-expires.md) | 2 | fixed |
+| [old-list-revives-ended-outage](old-list-revives-ended-outage.md) | 2 | fixed |
 | [old-reading-replaces-new](old-reading-replaces-new.md) | 2 | fixed |
 | [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | fixed |
@@ -725,6 +744,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [rehearsal-boots-oust-live](rehearsal-boots-oust-live.md) | 2 | fixed |
 | [rehearsal-displaces-stored-proof](rehearsal-displaces-stored-proof.md) | 2 | fixed |
 | [rehearsal-landmark-stops-live](rehearsal-landmark-stops-live.md) | 2 | fixed |
+| [rehearsal-renewal-locks-out](rehearsal-renewal-locks-out.md) | 2 | fixed |
 | [reimported-plant-meets-old-row](reimported-plant-meets-old-row.md) | 2 | fixed |
 | [removed-tie-stops-area](removed-tie-stops-area.md) | 2 | fixed |
 | [repeated-reading-is-dated-later](repeated-reading-is-dated-later.md) | 2 | fixed |
@@ -764,6 +784,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
 | [scheduler-restart-drops-outage](scheduler-restart-drops-outage.md) | 2 | fixed |
 | [second-island-unstudied](second-island-unstudied.md) | 2 | fixed |
+| [second-source-stops-meter](second-source-stops-meter.md) | 2 | fixed |
 | [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | fixed |
 | [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
@@ -945,6 +966,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [large-equivalent-refused](large-equivalent-refused.md) | 3 | fixed |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
 | [last-tap-refuses-middling-load](last-tap-refuses-middling-load.md) | 3 | fixed |
+| [leap-switch-outranks-later-switch](leap-switch-outranks-later-switch.md) | 3 | fixed |
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | fixed |
 | [little-play-refused](little-play-refused.md) | 3 | fixed |
 | [live-restore-overrules-delivery](live-restore-overrules-delivery.md) | 3 | fixed |
