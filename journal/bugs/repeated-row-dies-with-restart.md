@@ -7,4 +7,4 @@ State: open. Rank 1.
 - **Cause:** While a pair is in step, that a row was repeated is only in memory until it leaves the file.
 - **Fix:** Not tried, for lack of time. The repeats' times must be saved before the 200, without rewriting every hour of a growing file.
 - **Cost:** None yet.
-- **Test:** `tests/bugs/payments/repeated-row-dies-with-restart.py`, an expected failure.
+- **Test:** `tests/bugs/payments/repeated-row-dies-with-standby.py --restart`, an expected failure.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** Any converter that ran out of Q ended the power flow.
 - **Fix:** It lets go of its bus, and gives what it can.
 - **Cost:** One more power flow for each.
-- **Test:** `tests/bugs/schedules/small-converter-denies-power-flow.py`, which failed before the fix.
+- **Test:** `tests/bugs/schedules/second-converter-ignored.py --small`, which failed before the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** With no bus held, Newton's method found a power flow at no voltage.
 - **Fix:** Such an island has no power flow unless some bus is still held.
 - **Cost:** None.
-- **Test:** `tests/bugs/schedules/unheld-island-called-secure.py`, which failed before the fix.
+- **Test:** `tests/bugs/schedules/second-converter-ignored.py --unheld`, which failed before the fix.

@@ -2,9 +2,11 @@
 
 The active copy gets the right mean, and then the standby alone gets a wrong one, which stands. The right
 row is sent to the active copy again, and 5 s later an ordinary reading. After 5 s more the standby fails.
+With --restart the site loses power a second after that row, and only the active copy comes back.
 With --control the row's figure is 1 W higher.
 """
 
+import sys
 import time
 
 from harness import CONTROL, expect, main, until
@@ -23,10 +25,16 @@ def check():
     site.give(["twin"], (site.at(1), 1.1), current)
     expect("the standby's row", lambda: float(line()["metered_mw"]) == 1.1, 45)
     site.give(["area"], (site.at(1), right + 1e-6 * CONTROL), (int(site.now()), right))
-    time.sleep(5)
-    site.give(["area", "twin"], (int(site.now()), right))
-    time.sleep(5)
-    site.stop("twin")
+    if "--restart" in sys.argv:
+        time.sleep(1)
+        site.stop("area", "twin")
+        site.start("area")
+        site.give(["area"], (int(site.now()) + 1, right))
+    else:
+        time.sleep(5)
+        site.give(["area", "twin"], (int(site.now()), right))
+        time.sleep(5)
+        site.stop("twin")
     holds = until(lambda: float(line()["payment"]) == due, 35, 1)
     return bool(holds), (
         f"the last row, {right:.3f} MW, got 200 from the copy that still runs, and earns {due}."
