@@ -121,6 +121,7 @@ The [docs](../README.md) describe the present.
 | | [cautious-sets](cautious-sets.md) | Where sets lost room, and what took it back |
 | | [unheeded-switches](unheeded-switches.md) | A store that a tie's last feeder may still command |
 | | [strict-tests](strict-tests.md) | Tests that had been loosened, and what that hid |
+| | [cost-of-fixes](cost-of-fixes.md) | The 380-area drill, before and after the fixes |
 | | [ties-after-a-restore](ties-after-a-restore.md) | Ties that a restored registry no longer knows |
 | | Leads: [cluster](leads-cluster.md), [deliveries](leads-deliveries.md), [gateway](leads-gateway.md), [networks](leads-networks.md), [outputs](leads-outputs.md), [payments](leads-payments.md), [proofs](leads-proofs.md), [schedules](leads-schedules.md), [sets](leads-sets.md), [stores](leads-stores.md) | The verdict on each suspicion |
 | | [limits](limits.md) | What no fix can lift, and where the manual differs from the brief |
