@@ -13,8 +13,8 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | A gateway's next sample overwrites a refused meter file, and clears the refusal | Reading |
 | | Corrections at different copies may be misordered if most replicas' clocks step back, or a machine on a wrong clock reboots before it learns the time | Reading |
 | Gateway | A master's cut of up to 35 s goes unbooked if one connects again first. A wiped area forgets its master if the registry was restored from before that | Reading |
-| Restores | A starting area may briefly follow an earlier schedule under an unconfirmed tie. One that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
-| Deliveries | A former list with an old date is dropped if it reaches only a stopped standby, within 10 s of its whole folder. Two forecasts that are written in place between two looks may pass for one. An abandoned `PUT` of `ties.csv` may dispute a tie | Reading |
+| Restores | After an override, a running area may keep its outputs on a lost switch. An area that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
+| Deliveries | A former list with an old date is dropped if it reaches only a stopped standby, within 10 s of its whole folder. Two forecasts that are written in place between two looks may pass for one | Reading |
 | | With wrong clocks and `trial = true`, a load lost 10 of 309 corrections and left two ties disputed | Seen once |
 | Certificates | `revoke --keep` misses an unrecorded certificate that is dated over a day ahead. A sale's revocation goes by date alone | Reading |
 | Networks | [Four suspicions](leads-networks.md) are unfixed | Reading |

@@ -17,6 +17,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [queued-switch-is-lost](queued-switch-is-lost.md) | 1 | open |
 | [repeated-row-dies-with-restart](repeated-row-dies-with-restart.md) | 1 | open |
 | [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | open |
+| [restored-area-resumes-on-old-tie](restored-area-resumes-on-old-tie.md) | 1 | open |
+| [abandoned-put-undoes-switch](abandoned-put-undoes-switch.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 2 | open |
 | [later-outputs-outlast-their-charge](later-outputs-outlast-their-charge.md) | 2 | open |

@@ -125,11 +125,13 @@ impl Ledger {
 
     /// Every known switch has happened by now. With its date from the leap, it would outrank the next.
     fn redate_ties(&mut self, step: &Step) {
+        // The next may be dated in whole seconds.
+        let by = step.at - jiff::SignedDuration::from_secs(1);
         let ahead = (self.ties.clone().into_iter()).filter(|it| it.1.switched_at > step.at);
         for (id, mut tie) in ahead {
             self.pin_reading(&tie.feeder);
             self.pin_reading(&tie.neighbour);
-            self.keeping_readings(&id, &mut tie, |tie| tie.date_no_later_than(step.at));
+            self.keeping_readings(&id, &mut tie, |tie| tie.date_no_later_than(by));
             self.ties.insert(id, tie);
         }
     }
