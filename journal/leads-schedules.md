@@ -17,3 +17,6 @@ Testers and developers, all models, left these.
 | All pairs of branches miss the deadline | By reading, the stopgap covers it, since its work doesn't depend on the list |
 | Abandoned solves pile up | By reading, a cancelled solve ends with the periods that it has begun, or at worst with its plans |
 | A delivery dated in 2099 outranks later ones | Part of [another bug](bugs/last-date-crashes-both-schedulers.md), fixed |
+| A refreeze drops the alarm of a schedule that lacks a late delivery | [A bug](bugs/refreeze-drops-late-alarm.md), fixed |
+| On a read-only disk, `GET /outputs` serves an old schedule | [A bug](bugs/stuck-outputs-still-served.md), fixed |
+| A dead bus's unserved load adds nothing to `penalty` | Meant: no dispatch changes it. It is in `unserved_mw`, with an alarm. The manual now says so |

@@ -20,7 +20,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Networks | [Four suspicions](leads-networks.md) are unfixed | Reading |
 | | While a refused case lies in the folder, an ordinary outage list may wait for it | Reading |
 | Scheduler | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
-| | A refreeze may drop the alarm of a schedule that lacks a late delivery. On a read-only disk, `GET /outputs` may serve an old schedule | Reading |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | Optimiser | On `case179_goc`, a trip that overloads a branch was said to leave no power flow, though a damped Newton's method finds one. On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once each |
 | | The topologies take memory for each contingency, island and distinct set of outages | Reading |

@@ -119,8 +119,8 @@ impl Inputs {
 }
 
 impl Needed {
-    fn would_rise(&self, used: u64, newest: u64) -> bool {
-        (self.version..newest).contains(&used) && self.rises < MAX_REFREEZES
+    fn is_overtaken(&self, used: u64, newest: u64) -> bool {
+        (self.version..newest).contains(&used)
     }
 }
 
@@ -173,7 +173,7 @@ impl Ledger {
         if is_late
             && particulars
                 .inputs
-                .is_some_and(|it| needed.would_rise(it, newest))
+                .is_some_and(|it| needed.is_overtaken(it, newest))
         {
             needed.rises = MAX_REFREEZES;
             let alarm = format!("lacks version {newest} of the inputs, which came after its gate");
@@ -184,7 +184,7 @@ impl Ledger {
     /// A delivery after the gate counts too, but only so often, or a busy feed would starve publishing.
     pub(crate) fn check_inputs(&mut self, used: u64, step: &mut Step) -> Result<(), Refusal> {
         let (newest, needed) = (self.inputs.version, &mut self.inputs_needed);
-        if needed.would_rise(used, newest) {
+        if needed.is_overtaken(used, newest) && needed.rises < MAX_REFREEZES {
             (needed.version, needed.rises) = (newest, needed.rises + 1);
             let detail =
                 format!("the schedule must be made again, for version {newest} of the inputs");

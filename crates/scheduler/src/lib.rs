@@ -163,7 +163,7 @@ async fn serve_locally(
             .with_context(|| format!("can't listen on {address}"))?;
         let (inbox, routes) = (
             deliveries.inbox.clone(),
-            outputs::routes(config.outputs.clone()),
+            outputs::routes(config.outputs.clone(), alarms.clone()),
         );
         tasks.spawn(async move { _ = inbox::api::serve(listener, &token, inbox, routes).await });
     }

@@ -29,6 +29,8 @@ const JSON: &str = "schedule.json";
 const VIOLATIONS: &str = "violations.csv";
 const SECURITY: &str = "security.csv";
 pub const REACTIVE: &str = "reactive.csv";
+/// The topic of the alarm that an earlier cycle's files remain.
+const STALE: &str = "stale outputs";
 const JSON_FORMAT: u32 = 1;
 const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(2);
 
@@ -61,8 +63,13 @@ impl Keeper {
                 self.alarms
                     .fail("outputs", format!("can't write the outputs: {error:#}"));
                 // An earlier cycle's must not pass for this one's meanwhile.
-                let stale = self.folder.clone();
-                _ = spawn_blocking(move || stale.map(|it| remove_unless_of(&it, wanted.id))).await;
+                let folder = self.folder.clone();
+                let remove = move || folder.map(|it| remove_unless_of(&it, wanted.id));
+                if let Ok(Some(Err(error))) = spawn_blocking(remove).await {
+                    let text =
+                        format!("can't remove outputs that may be an earlier cycle's: {error}");
+                    self.alarms.fail(STALE, text);
+                }
                 sleep(PAUSE_AFTER_FAILING).await;
                 latest.mark_changed();
             } else {
@@ -92,6 +99,7 @@ impl Keeper {
             None => Ok(remove_unless_of(&folder, id)?),
         };
         spawn_blocking(work).await??;
+        self.alarms.clear(STALE);
         match schedule.filter(|it| {
             it.findings()
                 .is_some_and(|it| it.security.contingencies > 0)
@@ -276,13 +284,17 @@ fn security_csv(header: &Header, security: &Security) -> anyhow::Result<Vec<u8>>
 }
 
 /// `GET /outputs/NAME`.
-pub fn routes(folder: Option<PathBuf>) -> Router {
+pub fn routes(folder: Option<PathBuf>, alarms: Alarms) -> Router {
     let read = |extract::Path(name): extract::Path<String>| async move {
+        if let Some(stale) = alarms.raised().get(STALE) {
+            return Err((StatusCode::SERVICE_UNAVAILABLE, stale.text.clone()));
+        }
+        let missing = || (StatusCode::NOT_FOUND, String::new());
         let is_output = names().any(|it| it == name);
-        let folder = folder.filter(|_| is_output).ok_or(StatusCode::NOT_FOUND)?;
+        let folder = folder.filter(|_| is_output).ok_or_else(missing)?;
         tokio::fs::read(folder.join(name))
             .await
-            .or(Err(StatusCode::NOT_FOUND))
+            .map_err(|_| missing())
     };
     Router::new().route("/outputs/{name}", get(read))
 }

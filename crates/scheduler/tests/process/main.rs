@@ -394,3 +394,25 @@ async fn bad_inputs_are_refused_with_their_file_row_and_cause() {
         .outlooks(START + PERIOD, PERIODS);
     assert!(short.unwrap_err().to_string().contains("too short"));
 }
+
+#[tokio::test]
+async fn old_outputs_that_cannot_be_removed_are_not_served() {
+    let (rig, api) = (Rig::new().await, free_address());
+    rig.scheduler("one", |config| config.listen = Some(api));
+    ramps::publish(&rig, 1).await;
+    let token = rig.text("one/api-token").await;
+    let answers = async |status| {
+        let get = async || http(api, "GET /outputs/generators.csv", &token, "").await;
+        eventually(async || Some(get().await).filter(|it| it.contains(status))).await
+    };
+    assert!(answers(" 200 ").await.contains("\n1,"));
+
+    // As on a read-only disk, even root can now neither replace the files nor remove them.
+    let obstacle = rig.path("one/reactive.csv");
+    std::fs::create_dir(&obstacle).unwrap();
+    rig.client("admin:admin").close(2).await.unwrap();
+    assert!(answers(" 503 ").await.contains("an earlier cycle's"));
+
+    std::fs::remove_dir(&obstacle).unwrap();
+    assert!(answers(" 200 ").await.contains("\n2,"));
+}
