@@ -1,0 +1,49 @@
+"""Two neighbours, `t` and `u`, whose registry is restored after the hydro plant has gone to `u`."""
+
+from signal import SIGTERM
+
+from . import TOP, iso, records, rows
+from .formats import charge_text, meter_text
+from .room import Room, loading
+
+
+class Tied(Room):
+    def __init__(self, has_shed=False):
+        """The shed is on a second tie."""
+        super().__init__(("t", "u"))
+        ties = '}, { tie = "shed", branch = "bus:2-4" }]' if has_shed else "}]"
+        for area in self.areas:
+            config = TOP / area / "config.toml"
+            config.write_text(self.listeners(area) + config.read_text().replace("}]", ties))
+        if has_shed:
+            self.flexgate("admin", "add-tie", "shed", "--feeder", "t", "--neighbour", "u")
+
+    def start_areas(self, *areas):
+        for area in areas:
+            self.deliver(area, "meter.csv", meter_text(iso(self.now()), 1.9, 0))
+            self.deliver(area, "charge.csv", charge_text(iso(self.now()), {"store": 20}))
+        self.start(*areas)
+
+    def restore_all(self):
+        """By the manual's steps, up to the start of the areas."""
+        self.stop_all(SIGTERM)
+        for who in *self.members, *self.areas:
+            self.wipe(who)
+        for n in self.members:
+            self.flexgate("admin", "restore", "backup", self.state(n))
+        self.start_registry()
+
+    def start_registry(self):
+        self.start(*self.members, "scheduler")
+        self.leader()
+        self.point_admin(self.members)
+
+    def judge_next_gate(self):
+        """Whether `t`'s line can carry its outputs without the hydro plant."""
+        cycle = self.gate()
+        result = self.expect("the result", lambda: self.results("t").get(cycle))
+        now = self.expect("outputs", lambda: rows(self.state("t") / "outputs/now.csv"))[0]
+        load = loading(complex(float(now["p_mw"]), float(now["q_mvar"])), has_hydro=False)
+        feeder, verdict = self.view("t").ties["hydro"].feeder, records.Verdict.Name(result.verdict)
+        line = f"feeder {feeder}; {verdict}; line at {load:.0%}; /health {self.health('t')}"
+        return load < 1.02, line
