@@ -398,6 +398,7 @@ async fn bad_inputs_are_refused_with_their_file_row_and_cause() {
 #[tokio::test]
 async fn old_outputs_that_cannot_be_removed_are_not_served() {
     let (rig, api) = (Rig::new().await, free_address());
+    ramps::deliver_flat_load(&rig);
     rig.scheduler("one", |config| config.listen = Some(api));
     ramps::publish(&rig, 1).await;
     let token = rig.text("one/api-token").await;

@@ -25,6 +25,16 @@ pub fn deliver(rig: &Rig, name: &str, text: &str) {
 }
 
 #[track_caller]
+/// It covers several cycles.
+pub fn deliver_flat_load(rig: &Rig) {
+    let rows = (0..8).map(|index| format!("{},1\n", START + PERIOD * index));
+    deliver(
+        rig,
+        "profiles.csv",
+        &format!("time,load\n{}", String::from_iter(rows)),
+    );
+}
+
 fn assert_near(found: &Value, mw: f64) {
     assert!((found.as_f64().unwrap() - mw).abs() < 0.01, "{found}");
 }
@@ -32,12 +42,7 @@ fn assert_near(found: &Value, mw: f64) {
 #[tokio::test]
 async fn a_plant_ramps_from_its_meter_and_then_from_what_was_published_in_whichever_row() {
     let rig = Rig::new().await;
-    let rows = (0..8).map(|index| format!("{},1\n", START + PERIOD * index));
-    deliver(
-        &rig,
-        "profiles.csv",
-        &format!("time,load\n{}", String::from_iter(rows)),
-    );
+    deliver_flat_load(&rig);
     deliver(&rig, "units.csv", UNITS);
     let meter = |period, mw| {
         format!(
