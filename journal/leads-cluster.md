@@ -20,3 +20,5 @@ Testers, all models, left these untried. Each line says what a model developer t
 | A command that root runs leaves `members-1.json` to root | Running one after the fix | True. The file now goes to its folder's owner, as keys do |
 | A stray `load.csv`, `meters.csv` or `contingency.csv` is newly refused at a scheduler | Reading | Meant: each looks like a misnamed list, and the refusal names it |
 | A leader's memory had not levelled off | Two runs with 4 areas, and a third under `heaptrack` | No leak was found. Over 4,000 cycles a follower's live heap stayed between 3.6 and 4.9 MB at ten evenly spaced times. A leader's anonymous memory was 30 MB at cycle 1,500, 44 at 10,000, and 45 from 11,500 to 14,000. With larger summaries it was still rising by under 1 MB in 1,000 cycles at 9,000. That is probably the allocator's, but no leader's heap was traced |
+| `revoke --keep` misses an unrecorded certificate that is dated over a day ahead | A script | Real, and fixed: `rotation-or-sale-misses-certificate` |
+| A sale's revocation goes by date alone | The same, with `--sale` | Real, and fixed with it |

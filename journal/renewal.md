@@ -76,4 +76,4 @@ So either both stand or neither does.
 | Revoke those that the registry has seen early | Built, and kept for orders through the API. It misses an unused one |
 | **Revoke both, and mark the true replacement** | Chosen. `revoke` notes its time in the folder, and later serial numbers carry it. Log entries and notices already have the serial number |
 
-A rotation is routine, and two administrators may each have a folder. So `--keep` reaches only a day ahead, which covers every certificate that is valid by then.
+A rotation is routine, and two administrators may each have a folder. So `--keep` at first reached only a day ahead, which covers every certificate that is valid by then. But [one that wasn't yet valid worked later](bugs/rotation-or-sale-misses-certificate.md), so it now reaches as far as any revocation.

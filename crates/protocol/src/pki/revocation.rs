@@ -49,16 +49,19 @@ impl Authority {
     }
 
     /// Notes the order, so that the identity's later certificates show that they are. Returns how far
-    /// it should reach among those that don't: a rotation only to those that are valid by now.
+    /// it should reach among those that don't: a clock can be wrong by any amount.
     pub fn note_revocation(&self, order: &RevokeAll) -> Result<Timestamp> {
         let (identity, at) = (order.identity.parse()?, order.issued_before);
-        let latest = self.last_revocation(&identity)?.map_or(at, |it| it.max(at));
-        write(
-            &self.note_of(&identity),
-            format!("{latest} {identity}\n"),
-            PUBLIC,
-        )?;
-        Ok(at + DAY * order.keep.as_ref().map_or(AUTHORITY_VALID_DAYS, |_| 1))
+        self.set_last_revocation(&identity, self.last_revocation(&identity)?.max(Some(at)))?;
+        Ok(at + DAY * AUTHORITY_VALID_DAYS)
+    }
+
+    pub fn set_last_revocation(&self, identity: &Identity, at: Option<Timestamp>) -> Result<()> {
+        let file = self.note_of(identity);
+        match at {
+            Some(at) => write(&file, format!("{at} {identity}\n"), PUBLIC),
+            None => Ok(std::fs::remove_file(file)?),
+        }
     }
 
     pub(super) fn new_serial(&self, identity: &Identity) -> Result<u128> {
@@ -67,7 +70,7 @@ impl Authority {
         Ok(self.last_revocation(identity)?.map_or(random, aware))
     }
 
-    fn last_revocation(&self, identity: &Identity) -> Result<Option<Timestamp>> {
+    pub fn last_revocation(&self, identity: &Identity) -> Result<Option<Timestamp>> {
         let file = self.note_of(identity);
         if !file.try_exists()? {
             return Ok(None);

@@ -11,7 +11,7 @@ use jiff::{RoundMode, Timestamp, TimestampRound, Unit};
 use ledger::{RevokeAll, SetStanding, Standing, Sweep};
 use protocol::calls::With;
 use protocol::pki::{self, Authority};
-use protocol::{Caller, Client, Connection, Credentials, Grpc, Identity, Role};
+use protocol::{Caller, Client, Connection, Credentials, Error, Grpc, Identity, Role};
 
 use super::Order;
 use crate::commands::cluster::PING_LIMIT;
@@ -174,11 +174,10 @@ impl Revocation {
             let mut rest = all_until_now(identity, note).await?;
             rest.keep = kept.as_ref().map(|it| it.serial.clone());
             rest.keep_issued = kept.as_ref().map(|it| it.issued);
-            let rest = sweep(&authority, rest)?;
             // Nothing may be revoked until the registry accepts the one to keep. Replicas of an
             // earlier release don't know this call, and still take the others.
             let sent = match kept {
-                Some(_) => match client.call(rest.clone()).await {
+                Some(_) => match sweep(&client, &authority, rest.clone()).await {
                     Err(error) if !error.is_unknown_call() => return Err(error.into()),
                     outcome => Some(outcome),
                 },
@@ -195,7 +194,7 @@ impl Revocation {
             }
             match sent {
                 Some(outcome) => outcome?,
-                None => client.call(rest).await?,
+                None => sweep(&client, &authority, rest).await?,
             };
             println!(
                 "sign its next certificate with {}, or a copy made from now on",
@@ -213,23 +212,25 @@ impl Revocation {
     }
 }
 
-/// A folder that can't be written must not hold up a revocation.
-fn sweep(authority: &Authority, order: RevokeAll) -> Result<With<RevokeAll, Option<Timestamp>>> {
+/// Gives the order so that it also reaches certificates that are dated ahead.
+pub async fn sweep(client: &Client, authority: &Authority, order: RevokeAll) -> Result<(), Error> {
+    let identity = order.identity.parse().map_err(Error::invalid)?;
+    let earlier = authority.last_revocation(&identity);
+    // A folder that can't be written must not hold up a revocation.
     let reach = authority.note_revocation(&order).inspect_err(|error| {
         eprintln!("it will miss any certificate that is dated ahead and not on record: {error:#}");
     });
-    let sweep = Sweep {
+    let mut sweep = Sweep {
         order,
         unaware_before: reach.ok(),
     };
-    let notice = authority.notice_of(&sweep)?;
-    Ok(With(
-        RevokeAll {
-            notice,
-            ..sweep.order
-        },
-        sweep.unaware_before,
-    ))
+    sweep.order.notice = authority.notice_of(&sweep).map_err(Error::invalid)?;
+    let outcome = client.call(With(sweep.order, sweep.unaware_before)).await;
+    // This clock may be ahead. With its note, what it signs would seem to know of orders to come.
+    if let (Err(Error::Invalid(_)), Ok(earlier)) = (&outcome, earlier) {
+        _ = authority.set_last_revocation(&identity, earlier);
+    }
+    outcome.map(drop)
 }
 
 async fn put_on_fallback(client: &Client, area: &str, note: &str) -> Result<()> {

@@ -1,17 +1,18 @@
 //! Bringing areas and ties into the exchange, and an area's standing in it.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use ledger::{AddTie, Enrol, Fallback, Limits, RemoveTie, SetStanding, Standing, Switch, Terms};
+use protocol::pki::Authority;
 use protocol::{Client, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::Order;
-use super::certificates::{all_until_now, save, with_text};
+use super::certificates::{all_until_now, save, sweep, with_text};
 use crate::commands::cluster::{Cluster, PING_LIMIT};
 
 #[derive(clap::Subcommand)]
@@ -44,6 +45,9 @@ pub enum Command {
         /// The operator that sent them. An application that names another is refused
         #[arg(long)]
         operator: String,
+        /// The authority's folder. Only a handover to another operator needs it
+        #[arg(long, value_name = "DIR", default_value = "ca")]
+        ca: PathBuf,
         #[command(flatten)]
         cluster: Cluster,
     },
@@ -153,8 +157,9 @@ impl Command {
             Self::Enrol {
                 applications,
                 operator,
+                ca,
                 cluster,
-            } => enrol(&applications, &operator, &cluster),
+            } => enrol(&applications, &operator, &ca, &cluster),
             Self::AddTie {
                 tie,
                 feeder,
@@ -208,7 +213,7 @@ impl Command {
     }
 }
 
-fn enrol(files: &[PathBuf], operator: &str, cluster: &Cluster) -> Result<()> {
+fn enrol(files: &[PathBuf], operator: &str, ca: &Path, cluster: &Cluster) -> Result<()> {
     let read = |text: &str| {
         let Application { format, enrol } = toml::from_str(text)?;
         ensure!(format == FORMAT, "format {format} needs a newer flexgate");
@@ -234,11 +239,13 @@ fn enrol(files: &[PathBuf], operator: &str, cluster: &Cluster) -> Result<()> {
                     owner.operator
                 );
                 check_clock(&client).await?;
+                let authority = Authority::open(ca).context("a handover needs --ca")?;
+                authority.check_trusted_by(&cluster.connection()?.identity)?;
                 // Access goes by the area's name, so its last operator's keys would work again.
                 let note = format!("handed over from {} to {operator}", owner.operator);
                 let identity = Identity::new(Role::Area, &area);
-                client.call(all_until_now(&identity, &note).await?).await?;
-                println!("every certificate of {identity} is now revoked: sign {operator}'s next");
+                sweep(&client, &authority, all_until_now(&identity, &note).await?).await?;
+                println!("every certificate of {identity} is now revoked: sign {operator}'s next, with {}", ca.display());
             }
             let limits = enrol.terms.limits();
             client
