@@ -1,11 +1,12 @@
 """Rotating the replicas' certificates locks out no client that they renewed honestly.
 
 Under 0.4.0 a scheduler and an area renew after a backup. All is upgraded, that backup is restored, and both are served.
-The replicas' certificates are then rotated by the manual. --control has no restore.
+The replicas' certificates are then rotated by the manual. --control has no restore. With --area only the area has renewed.
 """
 
 import os
 import signal
+import sys
 
 from harness import CONTROL, Stuck, main
 from harness.keyring_steps import certify, key_of, rotate_replicas
@@ -17,6 +18,8 @@ def check():
     os.environ["OLD_FLEXGATE"] = last_release()
     x = Aged(with_ties=False)
     clients = {"a001": "area:a001", x.schedulers[0]: f"scheduler:{x.schedulers[0]}"}
+    if "--area" in sys.argv:
+        del clients[x.schedulers[0]]
     shut = lambda: [it for it in clients if x.run("status", f"--config={it}/config.toml")[0]]
     for who, identity in clients.items():
         certify(x, who, identity, 200)

@@ -1,5 +1,6 @@
 //! Gets a new key and certificate from whichever replica will sign them.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -8,26 +9,37 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::calls::{Call, Certified, Message, Renew};
-use crate::pki::Successor;
-use crate::{Credentials, Expected, Transport};
+use crate::pki::{NOT_DUE, Successor, read_certificate};
+use crate::{Credentials, Error, Expected, Transport};
 
 /// How long each replica has.
 const PATIENCE: Duration = Duration::from_secs(4);
 
 /// Does nothing until the certificate is due. The replicas check that by their own time.
+///
+/// A renewal of 0.4.0 is also due if a restore has lost its record, and the first key can endorse the
+/// next. So it asks until a replica says that it isn't, which sets `is_on_record`.
 pub async fn renew_if_due(
     credentials: Credentials,
+    is_on_record: &AtomicBool,
     transport: &dyn Transport,
     seen: Expected,
     mut members: Vec<String>,
 ) -> Result<()> {
+    let may_be_lost = !is_on_record.load(Relaxed);
     let prepare = move || {
-        let is_due = credentials
-            .holder()?
-            .is_due_for_renewal(crate::clock::now());
-        is_due.then(|| Successor::new(&credentials)).transpose()
+        let holder = credentials.holder()?;
+        let is_due = holder.is_due_for_renewal(crate::clock::now());
+        let asks = is_due
+            || may_be_lost
+                && holder.lacks_endorsement()
+                && read_certificate(&credentials.oldest_identity()?)?
+                    .renewal
+                    .is_none();
+        let successor = asks.then(|| Successor::new(&credentials)).transpose()?;
+        anyhow::Ok((successor, is_due))
     };
-    let Some(successor) = spawn_blocking(prepare).await?? else {
+    let (Some(successor), is_due) = spawn_blocking(prepare).await?? else {
         return Ok(());
     };
     let request = Renew {
@@ -45,6 +57,10 @@ pub async fn renew_if_due(
                     .await??
                     .expires;
                 tracing::info!(%until, "renewed its certificate");
+                return Ok(());
+            }
+            Ok(Err(Error::Invalid(cause))) if !is_due && cause == NOT_DUE => {
+                is_on_record.store(true, Relaxed);
                 return Ok(());
             }
             Ok(Err(error)) => failure = error.into(),

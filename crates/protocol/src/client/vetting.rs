@@ -5,6 +5,7 @@
 //! has signed. It then believes those that it trusts on who the members are.
 
 use std::future::ready;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -56,6 +57,7 @@ struct Enquirer {
     renews: bool,
     /// Why a renewal last failed, so that each cause is logged once.
     unrenewed: Mutex<String>,
+    is_on_record: AtomicBool,
 }
 
 /// A replica that has told of its revocations.
@@ -219,6 +221,7 @@ impl Enquirer {
             roster: Mutex::new(roster),
             renews: false,
             unrenewed: Mutex::default(),
+            is_on_record: AtomicBool::new(false),
         }
     }
 
@@ -282,7 +285,7 @@ impl Enquirer {
         };
         let roster = self.roster().clone();
         let (seen, members) = (roster.expected(), roster.members);
-        let renewal = renew_if_due(keys, &*self.transport, seen, members);
+        let renewal = renew_if_due(keys, &self.is_on_record, &*self.transport, seen, members);
         if let Err(error) = renewal.await {
             let cause = format!("{error:#}");
             let last = &mut *self.unrenewed.lock().expect("no holder panics");

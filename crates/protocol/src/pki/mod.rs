@@ -27,7 +27,7 @@ use x509_parser::prelude::{FromDer, X509Certificate, X509CertificationRequest};
 pub use endorsement::Endorser;
 pub(crate) use endorsement::endorser_of;
 pub(crate) use renewal::PURPOSE_DER;
-pub use renewal::{Renewal, Successor, can_asker_verify, renew};
+pub use renewal::{NOT_DUE, Renewal, Successor, can_asker_verify, renew};
 pub use revocation::read_notice;
 
 use crate::{Caller, Credentials, Identity, Role};

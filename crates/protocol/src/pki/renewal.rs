@@ -41,6 +41,8 @@ const OLDER_LABEL: &str = " X509 CERTIFICATE-----";
 /// How long before its end someone is told of a certificate that nothing renews.
 const NOTICE: Duration = Duration::from_hours(30 * 24);
 
+pub const NOT_DUE: &str = "it is not due for renewal";
+
 /// More than a renewal writes.
 const ROOM_BYTES: usize = 16 << 10;
 
@@ -85,6 +87,11 @@ impl Caller {
     /// Half of its life is then left to ride out an outage.
     pub fn is_due_for_renewal(&self, now: Timestamp) -> bool {
         self.is_renewable() && self.left_at(now) < self.life() / 2
+    }
+
+    /// Whether it is a renewal as 0.4.0 asked for them. Only the log's record shows that it is true.
+    pub fn lacks_endorsement(&self) -> bool {
+        (self.renewal.as_ref()).is_some_and(|it| it.endorser.is_none())
     }
 
     pub fn ends_soon(&self, now: Timestamp) -> bool {
@@ -180,7 +187,10 @@ pub fn renew(
     request: &str,
     now: Timestamp,
 ) -> Result<(String, Caller)> {
-    ensure!(caller.is_due_for_renewal(now), "it is not due for renewal");
+    ensure!(
+        caller.is_due_for_renewal(now) || caller.lacks_endorsement(),
+        NOT_DUE
+    );
     // No revocation by date could reach it.
     ensure!(caller.issued <= now, "its date of issue is still to come");
     let key = read_request(request, &caller.identity)?;

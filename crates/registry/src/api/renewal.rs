@@ -34,6 +34,15 @@ impl Visit<'_> {
             self.replica.clock.confirmed().ok_or_else(unsure)?,
             self.caller.clone(),
         );
+        let replaces = self.caller.renewal.as_ref().map(|it| it.digest);
+        let is_recorded = |old| {
+            self.replica
+                .peek(|it| it.has_renewal(&self.caller.serial, old))
+        };
+        // One that a restore has lost would end with its signer, so it may be renewed early.
+        if !caller.is_due_for_renewal(now) && replaces.is_none_or(is_recorded) {
+            return Err(Error::invalid(pki::NOT_DUE));
+        }
         let asked = request.clone();
         let sign = tokio::task::spawn_blocking(move || pki::renew(&keys, &caller, &request, now));
         let signed = sign.await.map_err(Error::invalid)?;
@@ -46,8 +55,6 @@ impl Visit<'_> {
             ));
         }
         let renewal = holder.renewal.as_ref().expect("a replica signed it");
-        let replaces = self.caller.renewal.as_ref().map(|it| it.digest);
-        let is_recorded = |old| self.replica.peek(|it| it.has_renewal(&holder.serial, old));
         if !replaces.is_none_or(is_recorded) && !self.is_endorsed(renewal) {
             return Err(self.caller.denial_as_unrecorded());
         }
