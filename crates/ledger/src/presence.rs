@@ -40,8 +40,8 @@ pub struct Attendance {
     pub has_standby: bool,
 }
 
-/// Changes with each start, withdrawal and summary of an area.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// Rises with each start, withdrawal and summary of an area.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pulse {
     pub incarnation: u64,
     pub counter: u64,

@@ -5,6 +5,7 @@
 //! return, so that the next leader can go on from there.
 
 mod notes;
+mod packed;
 mod register;
 mod saved;
 
@@ -23,6 +24,7 @@ use crate::consensus::{Node, Raft};
 use crate::peers::{Peers, call};
 use crate::rule::{ReplicaId, is_majority};
 use notes::{Notebook, Notes};
+use packed::Packed;
 use register::{Register, Silences};
 pub use saved::Count;
 
@@ -38,8 +40,8 @@ type Heard = BTreeMap<String, Option<u64>>;
 
 /// Takes a replica's notes for this leader, and swaps their counts.
 #[derive(Serialize, Deserialize)]
-pub struct Collect(ReplicaId, Silences);
-call!(Collect -> Option<(Notes, Silences)>, Control, 2);
+pub struct Collect(ReplicaId, Packed);
+call!(Collect -> Option<(Notes, Packed)>, Control, 2);
 
 pub struct Roll {
     node: Arc<Node>,
@@ -64,22 +66,22 @@ impl Roll {
 
     /// `None` for any but its own leader. One that doesn't know that it has been replaced would
     /// otherwise keep every note from its successor.
-    pub fn take_notes(&self, Collect(asker, silences): Collect) -> Option<(Notes, Silences)> {
+    pub fn take_notes(&self, Collect(asker, silences): Collect) -> Option<(Notes, Packed)> {
         let metrics = self.node.raft().ok()?.server_metrics();
         if metrics.borrow_watched().current_leader != Some(asker) {
             return None;
         }
         let notes = lock(&self.notebook).hand_to(asker);
         if asker == self.node.id {
-            return notes.zip(Some(Silences::new()));
+            return notes.zip(Some(Packed::default()));
         }
         let mut register = lock(&self.register);
         let own = register.silences();
         // A count is given up only once the leader gets it.
         if notes.is_some() || own.is_empty() {
-            *register = Register::following(silences);
+            *register = Register::following(silences.into());
         }
-        notes.zip(Some(own))
+        notes.zip(Some(own.into()))
     }
 
     /// Notes that a second copy waits, and says whether the one before it has gone unheard.
@@ -133,13 +135,13 @@ impl Roll {
         };
         let silences = lock(&self.register).silences();
         let ask = async |id| {
-            let collect = Collect(self.node.id, silences.clone());
+            let collect = Collect(self.node.id, silences.clone().into());
             let (notes, count) = match id == self.node.id {
                 true => self.take_notes(collect)?,
                 false => self.peers.call(id, collect).await.ok()??,
             };
             let mut register = lock(&self.register);
-            register.join(count);
+            register.join(count.into());
             register.hear(notes);
             Some(id)
         };

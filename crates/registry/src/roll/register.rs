@@ -4,11 +4,12 @@
 //! partition of the replicas counts as an area's silence. The next leader goes on from this one's
 //! count. After a break, it first listens for itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::{Attendance, Ledger, Pulse, Start};
 use protocol::calls::HEARTBEAT;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::BREAK;
@@ -22,8 +23,25 @@ const STANDBY_GONE_AFTER: Duration = Duration::from_secs(15);
 /// Another leader may have heard an area since an old count, so that stands for no more than this.
 const OLD_COUNT: Duration = SILENT_AFTER.saturating_sub(VACANT_AFTER);
 
-/// How long each area that has missed a heartbeat has gone unheard.
-pub type Silences = BTreeMap<String, (Pulse, Duration)>;
+/// If it were resumed, a longer count could silence a client that calls every 30 s.
+const HARMLESS: Duration = Duration::from_secs(20);
+
+/// Of each area that has missed a heartbeat, or has ended a spell.
+pub type Silences = BTreeMap<String, (Pulse, Silence)>;
+
+/// Of two with one pulse, the greater stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Silence {
+    /// How many long ones have ended before it. A replica that was away may still hold their counts.
+    pub spell: u64,
+    pub unheard: Duration,
+}
+
+impl Silence {
+    fn end(&mut self) {
+        self.spell += u64::from(std::mem::take(&mut self.unheard) > HARMLESS);
+    }
+}
 
 #[derive(Default)]
 pub struct Register {
@@ -31,6 +49,8 @@ pub struct Register {
     counted_at: Option<Instant>,
     /// For the lines that it has yet to make.
     inherited: Silences,
+    /// Those of them that have called. Only the ledger can say whether that counts.
+    called: BTreeSet<String>,
     listened: Duration,
     areas: BTreeMap<String, Line>,
 }
@@ -47,6 +67,7 @@ struct Line {
     standby_heard: Option<Duration>,
     /// How long it had gone unheard by `since`.
     inherited: Duration,
+    spell: u64,
     /// As the ledger has it.
     is_silent: bool,
 }
@@ -54,6 +75,11 @@ struct Line {
 impl Line {
     fn unheard_for(&self, now: Duration) -> Duration {
         (self.heard).map_or(now - self.since + self.inherited, |heard| now - heard)
+    }
+
+    fn hear(&mut self, now: Duration) {
+        self.spell += u64::from(self.is_silent || self.unheard_for(now) > HARMLESS);
+        (self.heard, self.told_at) = (Some(now), Instant::now());
     }
 }
 
@@ -76,7 +102,12 @@ impl Register {
             let unheard = line.unheard_for(self.listened);
             // Leaders may change faster than that.
             let has_missed = unheard > 2 * HEARTBEAT || line.heard.is_none();
-            (has_missed && !line.is_silent).then(|| (area.clone(), (line.pulse, unheard)))
+            let counts = has_missed && !line.is_silent;
+            let silence = Silence {
+                spell: line.spell,
+                unheard: if counts { unheard } else { Duration::ZERO },
+            };
+            (counts || line.spell > 0).then(|| (area.clone(), (line.pulse, silence)))
         });
         let all = missed.chain(self.inherited.clone()).collect();
         match self.has_counted_within(BREAK) {
@@ -99,17 +130,17 @@ impl Register {
 
     /// Takes in a follower's count, since this replica's own may have been lost with its disk.
     pub fn join(&mut self, count: Silences) {
-        for (area, (pulse, unheard)) in count {
+        for (area, (pulse, silence)) in count {
             match self.areas.get_mut(&area) {
                 Some(line) if line.pulse == pulse => {
-                    let before = unheard.saturating_sub(self.listened - line.since);
-                    line.inherited = line.inherited.max(before);
+                    let before = silence.unheard.saturating_sub(self.listened - line.since);
+                    (line.spell, line.inherited) =
+                        (line.spell, line.inherited).max((silence.spell, before));
                 }
                 Some(_) => {}
                 None => {
-                    let own = self.inherited.get(&area).filter(|it| it.0 == pulse);
-                    let most = own.map_or(unheard, |it| it.1.max(unheard));
-                    self.inherited.insert(area, (pulse, most));
+                    let own = self.inherited.entry(area).or_insert((pulse, silence));
+                    *own = (pulse, silence).max(*own);
                 }
             }
         }
@@ -120,14 +151,16 @@ impl Register {
             self.listen_anew();
         }
         for (area, incarnation) in notes.heard {
-            let counted = self.inherited.get(&area).map(|it| it.0.incarnation);
-            if counted == incarnation {
-                self.inherited.remove(&area);
+            if let Some((pulse, silence)) = self.inherited.get_mut(&area) {
+                match incarnation == Some(pulse.incarnation) {
+                    true => silence.end(),
+                    false => _ = self.called.insert(area.clone()),
+                }
             }
             if let Some(line) = self.areas.get_mut(&area)
                 && (!line.is_claimed || incarnation == Some(line.pulse.incarnation))
             {
-                (line.heard, line.told_at) = (Some(self.listened), Instant::now());
+                line.hear(self.listened);
             }
         }
     }
@@ -150,6 +183,7 @@ impl Register {
             self.listen_anew();
         }
         let inherited = std::mem::take(&mut self.inherited);
+        let called = std::mem::take(&mut self.called);
         self.counted_at = Some(Instant::now());
         self.listened += listened;
         let (now, mut found) = (self.listened, Vec::new());
@@ -157,6 +191,10 @@ impl Register {
             let line = self.areas.get_mut(area);
             let Some(line) = line.filter(|it| it.pulse.incarnation == pulse.incarnation) else {
                 let before = inherited.get(area).filter(|it| it.0 == pulse);
+                let mut before = before.map(|it| it.1);
+                if !presence.is_claimed && called.contains(area) {
+                    before.iter_mut().for_each(Silence::end);
+                }
                 let line = Line {
                     pulse,
                     is_claimed: presence.is_claimed,
@@ -164,14 +202,15 @@ impl Register {
                     heard: None,
                     told_at: Instant::now(),
                     standby_heard: None,
-                    inherited: before.map_or(Duration::ZERO, |it| it.1 + listened),
+                    inherited: before.map_or(Duration::ZERO, |it| it.unheard + listened),
+                    spell: before.map_or(0, |it| it.spell),
                     is_silent: presence.silent_since.is_some(),
                 };
                 self.areas.insert(area.clone(), line);
                 continue;
             };
             if std::mem::replace(&mut line.pulse, pulse) != pulse {
-                (line.heard, line.told_at) = (Some(now), Instant::now());
+                (line.heard, line.told_at, line.spell) = (Some(now), Instant::now(), 0);
             }
             // What an earlier leader found stands, until this one knows better.
             let was = (presence.silent_since.is_some(), presence.has_standby);
@@ -193,6 +232,8 @@ impl Register {
 }
 
 fn aged(mut count: Silences) -> Silences {
-    count.values_mut().for_each(|it| it.1 = it.1.min(OLD_COUNT));
+    count
+        .values_mut()
+        .for_each(|(_, it)| it.unheard = it.unheard.min(OLD_COUNT));
     count
 }
