@@ -374,6 +374,49 @@ fn a_repeated_row_counts_though_the_other_copy_never_passes_it_on() {
 }
 
 #[test]
+fn a_repeated_row_outlasts_power_cuts_unless_it_is_corrected_since() {
+    for (later, stands) in [(None, 1.0), (Some(0), 3.0), (Some(1), 3.0)] {
+        let mut world = World::new();
+        for (now, copy, mw) in [(900, 0, 1.0), (910, 1, 2.0), (920, 0, 1.0)] {
+            world.now = now;
+            world.deliver(copy, &[(900, mw)]);
+            world.send(copy);
+        }
+        for now in [930, 940] {
+            world.now = now;
+            world.copies[0].lose_power();
+            world.send(0);
+            world.copies[0].log.save().unwrap();
+        }
+        if let Some(copy) = later {
+            world.deliver(copy, &[(900, 3.0)]);
+            world.send(copy);
+        }
+        world.now = 1000;
+        world.send(0);
+        world.assert_integral(&[(900, stands)], "a repeat and a power cut");
+    }
+}
+
+#[test]
+fn a_restart_sends_a_growing_file_again_only_once() {
+    let mut world = World::new();
+    let rows = Vec::from_iter((1..=360).map(|it| (10 * it, it as f64)));
+    for count in 1..=rows.len() {
+        if count == 300 {
+            world.copies[0].log.save().unwrap();
+            world.copies[0].lose_power();
+            world.send(0);
+        }
+        world.now += 10;
+        world.deliver(0, &rows[..count]);
+        world.send(0);
+    }
+    assert_eq!(world.sent, 361 + 299);
+    world.assert_integral(&rows, "a growing file and a restart");
+}
+
+#[test]
 fn a_file_of_the_last_few_rows_costs_each_twice_at_most() {
     for (length, most) in [(1, 361), (30, 721)] {
         let mut world = World::new();

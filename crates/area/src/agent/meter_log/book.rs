@@ -14,6 +14,8 @@ use super::{BATCH, DATING_ERROR, MeterRows, Source};
 const METER_AHEAD: SignedDuration = SignedDuration::from_mins(1);
 /// In the long run, rows that a file only repeats are sent again at one in this time.
 const PER_REPEAT: SignedDuration = SignedDuration::from_secs(1);
+/// How long an earlier run's repeats wait for the next file. A growing one has them all, and they then go only once.
+const NEXT_FILE: SignedDuration = SignedDuration::from_secs(15);
 
 pub struct Book {
     pub rows: BTreeMap<Timestamp, Row>,
@@ -22,13 +24,18 @@ pub struct Book {
     pub undated: BTreeMap<Timestamp, Undated>,
     /// The hours whose files are out of date.
     pub unsaved: BTreeSet<Timestamp>,
+    pub has_unsaved_repeats: bool,
     /// The latest date that has come.
     pub reached: Option<Timestamp>,
     timing: Timing,
     /// The last file's rows. One that grows brings them again.
     last: Option<MeterRows>,
     /// Those that were sent to this copy again since they were last taken, if any file has been since the last renewal.
-    repeated: Option<BTreeMap<Timestamp, Undated>>,
+    repeated: Option<Repeats>,
+    /// Those that an earlier run left. They are taken before this one has any.
+    inherited: Option<Repeats>,
+    /// By the boot clock.
+    started: Option<SignedDuration>,
     /// Whether the registry may have had other rows in their place, from the other copy or a later disk.
     is_apart: bool,
     /// Until when the repeats so far use up their allowance, by the boot clock.
@@ -46,20 +53,36 @@ pub struct Row {
 
 type Undated = ([f64; 2], Arrival);
 
+/// Rows of the last file that was sent, and when it was.
+pub type Repeats = (MeterRows, Arrival);
+
 /// One hour's file.
 pub type Stored = (Vec<(Timestamp, Row)>, Vec<(Timestamp, Undated)>);
 
+/// A file that is out of date, and what it should hold.
+pub enum Unsaved {
+    Hour(Timestamp, Stored),
+    Repeats(Option<Repeats>),
+}
+
 impl Book {
-    pub fn new(boot: &str, files: impl Iterator<Item = Stored>) -> Self {
+    pub fn new(
+        boot: &str,
+        files: impl Iterator<Item = Stored>,
+        inherited: Option<Repeats>,
+    ) -> Self {
         let mut book = Self {
             rows: BTreeMap::new(),
             unsent: BTreeSet::new(),
             undated: BTreeMap::new(),
             unsaved: BTreeSet::new(),
+            has_unsaved_repeats: false,
             reached: None,
             timing: Timing::new(boot),
             last: None,
             repeated: None,
+            inherited,
+            started: None,
             is_apart: true,
             spent_until: SignedDuration::ZERO,
         };
@@ -88,6 +111,9 @@ impl Book {
         let newest = newest.filter(|_| source != Source::Backlog);
         if newest.is_some() {
             self.take_last_repeats(&rows, &news);
+            if source == Source::Sent {
+                self.take_inherited();
+            }
         }
         for &at in &news {
             let older = dated_from.unwrap_or(at).duration_since(at);
@@ -96,8 +122,9 @@ impl Book {
         if let Some(newest) = newest {
             if source == Source::Sent {
                 let repeats = rows.iter().filter(|it| !news.contains(it.0));
-                let repeats = repeats.map(|(at, exchange)| (*at, (*exchange, arrival)));
-                self.repeated.get_or_insert_default().extend(repeats);
+                let repeats = MeterRows::from_iter(repeats.map(|(at, it)| (*at, *it)));
+                self.has_unsaved_repeats |= !repeats.is_empty();
+                self.repeated = Some((repeats, arrival));
             }
             self.last = Some(rows);
             self.renew(now);
@@ -134,34 +161,48 @@ impl Book {
 
     /// Those that this file no longer has. The other copy may yet fail to pass them on.
     fn take_last_repeats(&mut self, file: &MeterRows, news: &BTreeSet<Timestamp>) {
-        let Some(repeated) = &mut self.repeated else {
-            return;
-        };
-        repeated.retain(|at, _| !news.contains(at));
-        for (at, row) in Vec::from_iter(repeated.extract_if(.., |at, _| !file.contains_key(at))) {
-            self.take_repeat(at, row);
+        for (rows, _) in self.repeated.iter_mut().chain(&mut self.inherited) {
+            self.has_unsaved_repeats |= rows.extract_if(.., |at, _| news.contains(at)).count() > 0;
+        }
+        if let Some((rows, arrival)) = &mut self.repeated {
+            let gone = rows.extract_if(.., |at, _| !file.contains_key(at));
+            let gone = (gone.collect(), *arrival);
+            self.take_repeats(self.with_samples(gone));
         }
     }
 
     /// One that restates a period would replace its own file's samples, unless they go with it.
-    fn take_repeat(&mut self, at: Timestamp, row: Undated) {
-        let own = (self.last.iter())
-            .flat_map(|file| ledger::samples_under(file, at).map(|it| (it, file[&it])));
-        let standing =
-            own.filter(|&(at, exchange)| self.figure(at).is_none_or(|it| it == exchange));
-        for (at, exchange) in Vec::from_iter(standing) {
-            self.take(at, (exchange, row.1));
+    fn with_samples(&self, (mut rows, arrival): Repeats) -> Repeats {
+        if let Some(file) = &self.last {
+            let own = rows.keys().flat_map(|at| ledger::samples_under(file, *at));
+            let standing = own.filter(|at| self.figure(*at).is_none_or(|it| it == file[at]));
+            rows.extend(Vec::from_iter(standing.map(|at| (at, file[&at]))));
         }
-        self.take(at, row);
+        (rows, arrival)
+    }
+
+    fn take_repeats(&mut self, (rows, arrival): Repeats) {
+        self.has_unsaved_repeats |= !rows.is_empty();
+        for (at, exchange) in rows {
+            self.take(at, (exchange, arrival));
+        }
+    }
+
+    fn take_inherited(&mut self) {
+        if let Some(repeats) = self.inherited.take() {
+            self.take_repeats(repeats);
+        }
     }
 
     /// While the copies are in step, each sees the other's files, so a repeat can wait.
     fn renew(&mut self, now: Tick) {
+        if now.steady >= *self.started.get_or_insert(now.steady) + NEXT_FILE {
+            self.take_inherited();
+        }
         let is_due = self.is_apart && self.spent_until <= now.steady + PER_REPEAT * BATCH as i32;
-        if let Some(rows) = self.repeated.take_if(|_| is_due) {
+        if let Some((rows, arrival)) = self.repeated.take_if(|_| is_due) {
             self.spent_until = self.spent_until.max(now.steady) + PER_REPEAT * rows.len() as i32;
-            rows.into_iter()
-                .for_each(|(at, row)| self.take_repeat(at, row));
+            self.take_repeats(self.with_samples((rows, arrival)));
             self.is_apart = false;
         }
     }
@@ -231,12 +272,24 @@ impl Book {
         dates.filter_map(reading).collect()
     }
 
-    pub fn take_unsaved(&mut self) -> Option<(Timestamp, Stored)> {
-        let hour = self.unsaved.pop_first()?;
-        Some((
-            hour,
-            (of_hour(&self.rows, hour), of_hour(&self.undated, hour)),
-        ))
+    /// The hours go first, since they have the repeats that have been taken.
+    pub fn take_unsaved(&mut self) -> Option<Unsaved> {
+        if let Some(hour) = self.unsaved.pop_first() {
+            let rows = (of_hour(&self.rows, hour), of_hour(&self.undated, hour));
+            return Some(Unsaved::Hour(hour, rows));
+        }
+        std::mem::take(&mut self.has_unsaved_repeats).then(|| {
+            let own = self.repeated.clone().map(|it| self.with_samples(it));
+            let repeats = own.or_else(|| self.inherited.clone());
+            Unsaved::Repeats(repeats.filter(|it| !it.0.is_empty()))
+        })
+    }
+
+    pub fn note_unsaved(&mut self, file: Unsaved) {
+        match file {
+            Unsaved::Hour(hour, _) => _ = self.unsaved.insert(hour),
+            Unsaved::Repeats(_) => self.has_unsaved_repeats = true,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Every meter reading that this copy has accepted, and whether the registry has it.
 //!
-//! Each hour's readings are one file of the state folder. Only [`MeterLog::save`] waits for the disk,
-//! so a slow one holds up no fallback.
+//! Each hour's readings are one file of the state folder, and the last delivery's repeats are another.
+//! Only [`MeterLog::save`] waits for the disk, so a slow one holds up no fallback.
 
 mod book;
 mod timing;
@@ -14,12 +14,17 @@ use jiff::{SignedDuration, Timestamp};
 use ledger::MeterReading;
 use tokio::sync::{Notify, watch};
 
-use book::{Book, Row, Stored};
+use book::{Book, Row, Stored, Unsaved};
 pub use timing::Tick;
 
 const FOLDER: &str = "meter";
 const FORMAT: Format = Format {
     name: "meter readings",
+    version: 1,
+};
+const REPEATS: &str = "meter/repeats";
+const REPEATS_FORMAT: Format = Format {
+    name: "repeated meter readings",
     version: 1,
 };
 /// How long a reading is kept once the registry has it, which may yet be restored from a backup.
@@ -75,9 +80,10 @@ impl MeterLog {
             let file = FORMAT.load::<Stored>(&*disk, &format!("{FOLDER}/{name}"));
             file.inspect_err(lost).ok()?
         });
+        let repeats = REPEATS_FORMAT.load(&*disk, REPEATS).inspect_err(lost);
         Self {
             disk: disk.clone(),
-            book: Book::new(boot, files).into(),
+            book: Book::new(boot, files, repeats.ok().flatten().flatten()).into(),
             saving: Mutex::default(),
             changed: Notify::new(),
             due: watch::Sender::default(),
@@ -124,7 +130,8 @@ impl MeterLog {
         if !book.unsent.is_empty() {
             self.due.send_replace(());
         }
-        if !book.unsaved.is_empty() && book.unsent.len() + book.undated.len() > 0 {
+        let has_news = !book.unsaved.is_empty() && book.unsent.len() + book.undated.len() > 0;
+        if has_news || book.has_unsaved_repeats {
             self.changed.notify_one();
         }
     }
@@ -204,16 +211,22 @@ impl MeterLog {
     pub fn save(&self) -> Result<(), String> {
         let _saving = lock(&self.saving);
         loop {
-            let Some((hour, rows)) = lock(&self.book).take_unsaved() else {
+            let Some(file) = lock(&self.book).take_unsaved() else {
                 return Ok(());
             };
-            let path = format!("{FOLDER}/{}", hour.as_second());
-            let saved = match rows.0.is_empty() && rows.1.is_empty() {
-                true => self.disk.remove(&path),
-                false => FORMAT.save(&*self.disk, &path, &rows),
+            let saved = match &file {
+                Unsaved::Hour(hour, rows) => {
+                    let path = format!("{FOLDER}/{}", hour.as_second());
+                    match rows.0.is_empty() && rows.1.is_empty() {
+                        true => self.disk.remove(&path),
+                        false => FORMAT.save(&*self.disk, &path, rows),
+                    }
+                }
+                // A file that was only removed could be back after a power cut.
+                Unsaved::Repeats(rows) => REPEATS_FORMAT.save(&*self.disk, REPEATS, rows),
             };
             if let Err(error) = saved {
-                lock(&self.book).unsaved.insert(hour);
+                lock(&self.book).note_unsaved(file);
                 return Err(format!("the meter's readings can't be saved: {error}"));
             }
         }
