@@ -78,6 +78,9 @@ A feed may send a growing file every 10 s, and an operator may repeat a row to o
 That alone lost a repeat if the other copy died before it had sent it. So a repeated row is also sent once it leaves the file.
 A start counts as out of touch, since the disk may be old. An allowance of a row a second bounds the cost while a standby stays down.
 
+The waiting repeats were at first only in memory, and [died with both copies](bugs/repeated-row-dies-with-restart.md). All have the last delivery's time, so one file holds them, where marking each row would rewrite every hour of a growing file.
+A start keeps them back for at least 15 s, or until the next delivery. Otherwise a day's growing file would go twice, which is 72% of a cycle's writes.
+
 ## The standby
 
 Shipping its rows to the active copy fails just when they matter, which is when the link is down. So it sends them to the registry, with a call that has no incarnation.
