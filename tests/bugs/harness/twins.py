@@ -10,7 +10,7 @@ COPIES = "area", "twin"
 
 
 class Twins(Paid):
-    def __init__(self):
+    def __init__(self, config=""):
         super().__init__()
         doors = {name: free_port() for name in COPIES}
         self.stop("area", how=signal.SIGTERM)
@@ -18,7 +18,7 @@ class Twins(Paid):
         (TOP / "twin/input").mkdir()
         for name, other in COPIES, COPIES[::-1]:
             peer = self.links.address(name, other, doors[other])
-            head = f'folder = "input"\nstate = "state"\n{self.listeners(name)}[standby]\n'
+            head = f'{config}folder = "input"\nstate = "state"\n{self.listeners(name)}[standby]\n'
             head += f'listen = "127.0.0.1:{doors[name]}"\npeer = "{peer}"\n'
             self.configure(name, head, addresses=self.addresses(through=name))
         self.start("area")

@@ -225,9 +225,6 @@ impl Station {
     }
 
     async fn keep_time(&self, client: &Client) -> Infallible {
-        if self.config.trial {
-            return std::future::pending().await;
-        }
         loop {
             let asked = self.now().steady;
             let pause = match self.ask_time(client).await {
@@ -267,10 +264,16 @@ impl Station {
             answers.times.extend(answer.map(|it| it.now));
             if !is_agreed && (answers.lag().is_some() || pings.is_empty()) {
                 is_agreed = answers.lag().is_some();
-                self.post.send(Event::Time(answers.clone()));
+                if !self.config.trial {
+                    self.post.send(Event::Time(answers.clone()));
+                }
             }
         }
         self.tell_meter_log(&answers);
+        // A trial needs the registry's time only to order two machines' meter rows.
+        if self.config.trial {
+            return is_agreed && answers.is_served;
+        }
         // An area with nothing to send would not notice otherwise.
         let cause = match answers.times.is_empty() {
             true => "no replica answers it",

@@ -50,10 +50,7 @@ impl Station {
     }
 
     fn seek_time(&self) {
-        if self.config.trial {
-            let now = self.now();
-            self.meter_log.tell_time(now.into(), now.wall);
-        } else if self.meter_log.awaits_time() {
+        if self.meter_log.awaits_time() {
             self.ask_time.notify_one();
         }
     }
