@@ -25,7 +25,7 @@ With only the replicas' clocks put right, the areas took about a minute to follo
 ## Statements
 
 Cycles that ended during the leap stay as they were published. Their periods are scheduled again when they come, since skipping them would cost as many periods as the leap lasted.
-So history is a list of stretches, in each of which starts rise. A statement searches each, and a period's last cycle stands, unless that only skips a period that was metered before. Keeping the last *schedule* [was wrong](bugs/leap-schedule-outlives-skip.md).
+So history is a list of stretches, in each of which starts rise. A statement searches each, and a period's last cycle stands, unless that only skips a period that was metered before. A reading under that skip overturns it [only if the clocks came to the period again](bugs/late-reading-unpays-own-period.md). Keeping the last *schedule* [was wrong](bugs/leap-schedule-outlives-skip.md).
 
 ## A mistyped first start
 

@@ -2,8 +2,10 @@
 
 Every clock is an hour ahead, a later period is scheduled, and the exchange goes back. When that period really comes
 its cycle is skipped, so the area has no outputs for it. With --control no cycle is published during the leap.
+With --read that period is metered during the leap too.
 """
 
+import sys
 import time
 
 from harness import CONTROL, main
@@ -27,12 +29,21 @@ def check():
     x.pass_gate(0)
     x.go_to(0, 1)
     x.stop("scheduler")
+    true = x.offset
     jump(3600)
     x.start("scheduler")
     x.expect("the skip", lambda: x.open_period() == 5)
     if not CONTROL:
         play(5)
-    jump(-3600)
+    if "--read" in sys.argv:
+        x.go_to(5, 8)
+        x.send_rows([(x.now(), 0.5, 0)])
+        x.go_to(6, 3)
+        x.send_rows([(x.now(), 0.5, 0)])
+        x.expect("the leap's mean", lambda: x.statement().get(5, {}).get("metered_mw"))
+        jump(true - x.offset)
+    else:
+        jump(-3600)
     x.expect("going back", lambda: x.read() or x.open_period() == 2)
     for period in 2, 3, 4:
         play(period)

@@ -2,8 +2,10 @@
 
 The script makes a scheduler's `Skip` and `Redate` itself, as when clocks fall behind for a while after an outage.
 So a period that was scheduled, passed and read is skipped again. Then another area's late readings come for it.
-In `--control` they don't.
+In `--control` they don't. With `--own` a late reading comes from the paid area itself.
 """
+
+import sys
 
 from harness import CONTROL, PERIOD_S, calls, iso, main, records, unix
 from harness.api import Caller
@@ -20,9 +22,9 @@ def check():
     def skip(periods):
         clock.call("Skip", calls.SkipRequest(cycle=x.close(), advance=periods, cause="late"))
 
-    def read(hand):
-        exchange = records.Exchange(p_mw=0.1)
-        rows = [calls.MeterReading(at=iso(start + it), exchange=exchange) for it in (450, 900)]
+    def read(hand, mw=0.1, seconds=(450, 900)):
+        exchange = records.Exchange(p_mw=mw)
+        rows = [calls.MeterReading(at=iso(start + it), exchange=exchange) for it in seconds]
         hand.client.call("AddReadings", calls.AddReadingsRequest(area=hand.area, readings=rows))
 
     x.gate()
@@ -46,11 +48,17 @@ def check():
     back = calls.RedateRequest(cycle=cycle + 1, start=iso(first + 2 * PERIOD_S), cause="clocks")
     clock.call("Redate", back)
     skip(8)
+    request = calls.ReadStatementRequest(since=iso(start), until=iso(start + 1))
+    if "--own" in sys.argv:
+        if not CONTROL:
+            read(x.hands[0], 0.3, [675])
+        it = x.admin.call("ReadStatement", request).lines[0]
+        is_right = it.metered.p_mw == (0.1 if CONTROL else 0.15) and it.payment > 0
+        return is_right, f"cycle {it.cycle} stands, with {it.metered.p_mw} MW, paid {it.payment}"
     if not CONTROL:
         read(x.hands[1])
 
     def line(who):
-        request = calls.ReadStatementRequest(since=iso(start), until=iso(start + 1))
         it = who.call("ReadStatement", request).lines[0]
         return f"{it.area}, cycle {it.cycle}, read: {it.HasField('metered')}, paid {it.payment}"
 

@@ -116,14 +116,8 @@ pub fn statement(
 
 impl Booking {
     fn line(&self, cycle: u64, start: Timestamp, verdict: Option<Verdict>, mean: Mean) -> Line {
-        // Rounded first, so that anyone can work out a payment from its line alone.
-        let rounded = |pair: [f64; 2]| pair.map(|it| (it * 1e6).round() / 1e6);
         let plan = self.target.and_then(|it| it.plan).map(rounded);
         let setpoint = self.target.map(|it| rounded(it.setpoint));
-        let metered = match mean {
-            Mean::Of(exchange) => Some(rounded(exchange)),
-            Mean::Unread | Mean::Wild => None,
-        };
         let [price_per_mwh, price_per_mvarh] =
             rounded([self.prices.per_mwh, self.prices.per_mvarh]);
         let course = match (setpoint, plan, verdict) {
@@ -134,16 +128,6 @@ impl Booking {
             (.., Some(Verdict::Failed)) => Course::Failed,
             (.., Some(Verdict::Unverifiable)) => Course::Unverifiable,
         };
-        let pay = |axis: usize, price: f64| {
-            if course != Course::Passed {
-                return Some(0.0);
-            }
-            let [plan, setpoint, metered] =
-                [plan?, setpoint?, metered?].map(|it| millionths(it[axis]));
-            let (asked, moved) = (setpoint - plan, metered - plan);
-            let watts = (moved * asked.signum()).clamp(0, asked.abs());
-            Some(cents(watts, millionths(price)) as f64 / 100.0)
-        };
         Line {
             operator: self.operator.clone(),
             area: self.area.clone(),
@@ -152,13 +136,60 @@ impl Booking {
             course,
             plan,
             setpoint,
-            metered,
+            metered: None,
             price_per_mwh,
             price_per_mvarh,
-            payment: pay(0, price_per_mwh),
-            payment_q: pay(1, price_per_mvarh),
+            payment: None,
+            payment_q: None,
+        }
+        .paid_for(mean)
+    }
+}
+
+impl Line {
+    /// With the mean of all its area's readings among these. Clocks that fell behind may have had true ones withdrawn.
+    pub fn metered_by(self, records: &[Record]) -> Self {
+        let mut rows = Rows::new();
+        for record in records {
+            if let Record::Rows(it) = record
+                && it.area == self.area
+            {
+                for (at, row) in it.rows.iter().filter_map(|it| Some((it.0, it.1?))) {
+                    join(&mut rows, at, row);
+                }
+            }
+        }
+        let mean = mean(&rows, self.start);
+        self.paid_for(mean)
+    }
+
+    fn paid_for(self, mean: Mean) -> Self {
+        let metered = match mean {
+            Mean::Of(exchange) => Some(rounded(exchange)),
+            Mean::Unread | Mean::Wild => None,
+        };
+        let pay = |axis: usize, price: f64| {
+            if self.course != Course::Passed {
+                return Some(0.0);
+            }
+            let [plan, setpoint, metered] =
+                [self.plan?, self.setpoint?, metered?].map(|it| millionths(it[axis]));
+            let (asked, moved) = (setpoint - plan, metered - plan);
+            let watts = (moved * asked.signum()).clamp(0, asked.abs());
+            Some(cents(watts, millionths(price)) as f64 / 100.0)
+        };
+        Self {
+            metered,
+            payment: pay(0, self.price_per_mwh),
+            payment_q: pay(1, self.price_per_mvarh),
+            ..self
         }
     }
+}
+
+/// Figures are rounded first, so that anyone can work out a payment from its line alone.
+fn rounded(pair: [f64; 2]) -> [f64; 2] {
+    pair.map(|it| (it * 1e6).round() / 1e6)
 }
 
 fn millionths(figure: f64) -> i128 {

@@ -1,10 +1,10 @@
 //! Statements, a page at a time.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 
 use jiff::Timestamp;
-use ledger::{Booking, Line, Opening, Record, Shelf};
+use ledger::{Booking, Line, Opening, Record, Shelf, period_of};
 use protocol::calls::{ReadStatement, Statement};
 use protocol::{Error, Identity, Role, Span};
 use summary::PERIOD;
@@ -64,11 +64,19 @@ impl Visit<'_> {
         let mut standing = BTreeMap::<_, Line>::new();
         let is_read = |line: &Line| line.metered.is_some();
         for stretch in stretches {
+            let mut read_twice = Vec::new();
             for later in self.lines_of(stretch, since..until, &is_shown).await? {
                 let key = (later.start, later.area.clone());
-                let was_read = standing.get(&key).is_some_and(is_read);
-                if later.setpoint.is_some() || is_read(&later) || !was_read {
-                    standing.insert(key, later);
+                let skips_a_reading = |it: &&Line| later.setpoint.is_none() && is_read(it);
+                match standing.get(&key).filter(skips_a_reading) {
+                    Some(earlier) if is_read(&later) => read_twice.push([earlier.clone(), later]),
+                    Some(_) => {}
+                    None => _ = standing.insert(key, later),
+                }
+            }
+            for skip in Vec::from_iter(read_twice.chunk_by(|a, b| a[1].cycle == b[1].cycle)) {
+                for line in self.choose_among(skip).await? {
+                    standing.insert((line.start, line.area.clone()), line);
                 }
             }
         }
@@ -78,6 +86,36 @@ impl Visit<'_> {
             lines: standing.into_values().collect(),
             more: until < end,
         })
+    }
+
+    /// Each pair is a metered line, and one of a skip that covers its period again and has readings too.
+    /// If the clocks never came to that period a second time, those are only late ones for the first.
+    async fn choose_among(self, pairs: &[[Line; 2]]) -> Result<Vec<Line>, Error> {
+        let Line { cycle, start, .. } = pairs[0][1];
+        let span = Span {
+            limit: u32::MAX,
+            ..Span::cycles(cycle, cycle + 2)
+        };
+        let times = self.list(Shelf::Events, None, span, |record| match record {
+            Record::Event(it) => Some(&it.at),
+            _ => None,
+        });
+        let times = times.await?.into_iter();
+        let come_again: HashSet<_> = times.filter_map(|at| period_of(at, start)).collect();
+        let (mut lines, mut late) = (Vec::new(), Vec::new());
+        for [earlier, later] in pairs {
+            match come_again.contains(&later.start) {
+                true => lines.push(later.clone()),
+                false => late.push(earlier.clone()),
+            }
+        }
+        let filed_under = late.iter().flat_map(|it| [it.cycle, cycle]);
+        let cycles = BTreeSet::from_iter(filed_under.flat_map(|it| it.saturating_sub(1)..=it + 2));
+        let areas = HashSet::from_iter(late.iter().map(|it| &it.area));
+        let wanted = BTreeMap::from_iter(cycles.into_iter().map(|it| (it, areas.clone())));
+        let rows = self.rows_of(wanted).await?;
+        lines.extend(late.into_iter().map(|it| it.metered_by(&rows)));
+        Ok(lines)
     }
 
     async fn lines_of(
@@ -164,6 +202,11 @@ impl Visit<'_> {
                 }
             }
         }
+        self.rows_of(wanted).await
+    }
+
+    /// By cycle, the readings of these areas.
+    async fn rows_of(self, wanted: BTreeMap<u64, HashSet<&String>>) -> Result<Vec<Record>, Error> {
         let cycles = Vec::from_iter(wanted.keys().copied());
         let runs = cycles.chunk_by(|a, b| a + 1 == *b);
         let runs = Vec::from_iter(runs.map(|it| it[0]..=it[it.len() - 1]));
