@@ -68,8 +68,12 @@ impl Keeper {
         if !self.leads() {
             is_done.store(false, Relaxed);
         } else if !is_done.load(Relaxed) && self.are_stores_well() {
-            let has_moved = self.vault().horizon(|it| !it.moves.is_empty());
-            if has_moved && self.stores().is_any_new().await? {
+            let last = self.vault().horizon(|it| it.moves.last().copied());
+            // A store is listed only once it is filled. The watch may not have looked at it yet.
+            if last.is_some() && !self.stores().behind(last).await?.is_empty() {
+                return Ok(());
+            }
+            if last.is_some() && self.stores().is_any_new().await? {
                 self.doubt_stores().await?;
             }
             // A store that takes no writes must still be audited.

@@ -60,6 +60,26 @@ fn naming(store: &dyn Store) -> String {
     format!("store {}", store.name())
 }
 
+async fn listed_in(store: &dyn Store) -> Result<String> {
+    let listed = store
+        .get(LISTED, None)
+        .await
+        .with_context(|| naming(store))?;
+    Ok(String::from_utf8_lossy(&listed.unwrap_or_default()).into())
+}
+
+/// A name with no `..`, by which each replica may reach one folder from its own.
+fn plain(name: &str) -> String {
+    let mut parts = Vec::new();
+    for part in name.split('/') {
+        match part {
+            ".." => _ = parts.pop(),
+            _ => parts.push(part),
+        }
+    }
+    parts.join("/")
+}
+
 /// Every store answered, and none has a sound copy. Any other error says nothing of the object.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -167,16 +187,23 @@ impl Stores {
     /// Whether the last leader may have gone without one of these. Its markers could have been copied.
     pub async fn is_any_new(&self) -> Result<bool> {
         for store in &self.all {
-            let listed = store.get(LISTED, None).await;
-            let listed = listed
-                .with_context(|| naming(&**store))?
-                .unwrap_or_default();
-            let listed = String::from_utf8_lossy(&listed);
+            let listed = listed_in(&**store).await?;
             if !self.names().is_subset(&listed.lines().collect()) {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Whether it has yet to be filled for the first time. One that was emptied is on the others' lists.
+    async fn is_new(&self, store: &dyn Store) -> Result<bool> {
+        let mut lists = Vec::new();
+        for it in &self.all {
+            lists.extend(listed_in(&**it).await?.lines().map(plain));
+        }
+        Ok(!lists.is_empty()
+            && !lists.contains(&plain(store.name()))
+            && listed_in(store).await?.is_empty())
     }
 
     pub async fn note_listed(&self) -> Result<()> {
@@ -241,7 +268,7 @@ impl Stores {
         let (key, mut outcome) = (copies.object.key(), Ok(()));
         for store in &copies.lacking {
             let mended = store.put_checked(&key, sound.clone()).await;
-            if mended.is_ok() {
+            if mended.is_ok() && !self.is_new(&**store).await.unwrap_or(false) {
                 tracing::warn!(store = store.name(), key, "mended an object");
                 let mut damage = lock(&self.damage);
                 let count = damage.get(store.name()).map_or(0, |it| it.0);
