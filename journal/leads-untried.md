@@ -9,13 +9,11 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | `referee rolling` is negative on two weak networks | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
-| Payments | Several runs of `explain` over a day of a fleet's events may use up an area's tokens. An area's own late reading, for a period that was passed and then skipped again, may unpay it | Reading |
-| | A gateway's next sample overwrites a refused meter file, and clears the refusal | Reading |
-| | Corrections at different copies may be misordered if most replicas' clocks step back, or a machine on a wrong clock reboots before it learns the time | Reading |
+| Payments | Corrections at different copies may be misordered if a machine on a wrong clock reboots before it learns the time | Reading |
 | Gateway | A master's cut of up to 35 s goes unbooked if one connects again first. A wiped area forgets its master if the registry was restored from before that | Reading |
 | Restores | After an override, a running area may keep its outputs on a lost switch. An area that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
 | Deliveries | A former list with an old date is dropped if it reaches only a stopped standby, within 10 s of its whole folder. Two forecasts that are written in place between two looks may pass for one | Reading |
-| | With wrong clocks and `trial = true`, a load lost 10 of 309 corrections and left two ties disputed | Seen once |
+| | With wrong clocks and `trial = true`, a load left two ties disputed | Seen once |
 | Networks | [Four suspicions](leads-networks.md) are unfixed | Reading |
 | | While a refused case lies in the folder, an ordinary outage list may wait for it | Reading |
 | Scheduler | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
