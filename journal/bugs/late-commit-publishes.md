@@ -18,5 +18,6 @@ State: open, and no fix is possible. Rank 3.
   The lateness does no harm: an area verifies a schedule when it comes, for the time that is left, and otherwise holds.
   The manual now says that the deadline is for the log.
 - **Cost:** None.
-- **Test:** `tests/bugs/orders/late-commit-publishes.py` is expected to fail. `a_late_pass_counts_from_when_it_came` and
+- **Test:** `tests/bugs/orders/late-commit-publishes.py` is expected to fail. It had stopped showing the bug, in 7 runs of 7, until the scheduler's inputs were delivered before the gate. It then showed it in 3 of 3.
+  `a_late_pass_counts_from_when_it_came` and
   `a_late_verification_counts_only_the_minutes_that_are_left` in `crates/area/src/station/tests/live.rs` cover the area.

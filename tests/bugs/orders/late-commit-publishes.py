@@ -18,6 +18,10 @@ def check():
     c = Linked(replicas=3, hands=1, clock=clock, slow_disks=True)
     hand = Hand(c, c.hands[0]).start()
     hand.client.call("Submit", hand.submission())
+    # Its first delivery of inputs would otherwise be the entry that is caught.
+    c.start("scheduler-1")
+    expect("the inputs", lambda: "transmission.m" in c.flexgate("inputs", check=False).stdout, 30)
+    c.stop("scheduler-1")
     leader = c.leader()
     c.admin.call("Close", calls.CloseRequest(cycle=1))
     closed, before = time.time(), c.ping(leader).last_log_index
