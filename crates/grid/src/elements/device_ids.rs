@@ -86,10 +86,9 @@ impl DeviceIds {
 /// Whether they are one device, where no other has a claim to be.
 fn resembles(old: &Element, new: &Element) -> bool {
     let has_own_name = !old.label.name.is_empty() && !old.has_counted_name();
-    let are_rated_alike = old.figures[RATINGS] == new.figures[RATINGS];
     let is_rated = old.figures[RATINGS].iter().any(|it| it.is_normal());
     let is_told = is_rated || old.buses == new.buses || old.figures == new.figures;
-    old.label.name == new.label.name && (has_own_name || are_rated_alike && is_told)
+    old.label.name == new.label.name && (has_own_name || is_alike(old, new) && is_told)
 }
 
 /// The two devices of each id that both files have, if they differ. Every flexible device is judged in every
@@ -118,11 +117,36 @@ fn traded<'a>(
         ];
         // An unlike one at its bus is no rival to one that has only moved.
         let has_moved = (&old.label, &old.figures) == (&new.label, &new.figures);
-        let mut rivals = rivals.into_iter().flatten();
+        let mut rivals = (rivals.into_iter().flatten()).chain(displaced([then, now], [old, new]));
         let has_rival = rivals.any(|it| !has_moved || it.figures == old.figures);
         let may_be_same = went == Some(to) || old.buses == new.buses || resembles(old, new);
         (has_rival || !may_be_same || is_replaced([then, now], [old, new])).then_some((old, new))
     })
+}
+
+/// If an id changes its bus, the like devices that came to the old bus or left the new one. No name tells
+/// them from its own device, so the rows may only have shifted.
+fn displaced<'a>(
+    [then, now]: [&'a Elements; 2],
+    [old, new]: [&'a Element; 2],
+) -> impl Iterator<Item = &'a Element> {
+    let sides = [(old, then, now), (new, now, then)].into_iter();
+    let sides = sides.filter(move |it| old.buses != new.buses && !is_named(it.1, it.0));
+    sides.flat_map(|(device, own, other)| {
+        let has_stayed = |twin: &Element| {
+            (own.listed(&twin.label.id).iter()).any(|&at| own.all[at].buses == twin.buses)
+        };
+        let twins = other.twins(device).map(|at| &other.all[at]);
+        twins.filter(move |it| is_alike(it, device) && !is_named(other, it) && !has_stayed(it))
+    })
+}
+
+fn is_alike(one: &Element, other: &Element) -> bool {
+    one.figures[RATINGS] == other.figures[RATINGS]
+}
+
+fn is_named(all: &Elements, device: &Element) -> bool {
+    all.namesake(device).is_some() && !device.has_counted_name()
 }
 
 /// Whether each file has figures at a device's bus that the other lacks. If two then match, it is by chance.
@@ -134,12 +158,9 @@ fn is_restated(files: [&Elements; 2], device: &Element) -> bool {
 
 /// Whether other ratings are no rerating: the name has changed too, or they have passed to or from a twin.
 fn is_replaced([then, now]: [&Elements; 2], [old, new]: [&Element; 2]) -> bool {
-    let is_alike = |a: &Element, b: &Element| a.figures[RATINGS] == b.figures[RATINGS];
     if is_alike(old, new) {
         return false;
     }
-    let is_named =
-        |all: &Elements, it: &Element| all.namesake(it).is_some() && !it.has_counted_name();
     if is_named(then, old) && is_named(now, new) {
         return old.label.name != new.label.name;
     }

@@ -421,3 +421,59 @@ fn ratings_tell_plants_at_one_bus_apart_whatever_their_powers() {
         assert_eq!(verdict.is_ok(), is_kept, "{now:?}");
     }
 }
+
+#[test]
+fn a_plant_that_seems_to_move_into_a_like_ones_place_has_taken_its_id() {
+    let unnamed = |buses: &[u64]| plants(&Vec::from_iter(buses.iter().map(|it| ("", *it, 1.0))));
+    for (then, now, is_kept) in [
+        (&[1, 1, 3, 3][..], &[1, 3][..], false),
+        (&[1, 3], &[1, 1, 3, 3], false),
+        (&[1, 1, 3, 3], &[1, 3, 1, 3], false),
+        (&[1, 1, 3, 3], &[1, 3, 3, 3], true),
+        (&[1, 1, 3, 3], &[1, 2, 3], true),
+        (&[1, 1, 3, 3], &[2, 2, 3, 3], true),
+        (&[1, 1, 3, 3], &[1, 1], true),
+        (&[1, 3], &[1, 3, 1, 3], true),
+    ] {
+        let verdict = follows(&unnamed(now), &unnamed(then));
+        assert_eq!(verdict.is_ok(), is_kept, "{now:?}: {verdict:?}");
+    }
+    let then = [("Farm", 1), ("Barn", 1), ("Mill", 3), ("Yard", 3)].map(|it| (it.0, it.1, 1.0));
+    let now = [then[0], ("Barn", 3, 1.0)];
+    assert_eq!(follows(&plants(&now), &plants(&then)), Ok(()));
+}
+
+#[test]
+fn a_branch_may_take_its_twins_old_rating_if_their_buses_can_be_told_apart() {
+    let spurs = |[a, b]: [f64; 2], [c, d]: [f64; 2], more: &str| {
+        case(&format!(
+            "mpc.branch(2:3, 3:4) = 0.05; mpc.branch(2, 6) = {a}; mpc.branch(3, 6) = {b};
+            mpc.bus(5, :) = mpc.bus(4, :); mpc.bus(5, 1) = 5;
+            mpc.branch(4, :) = mpc.branch(1, :); mpc.branch(4, 2) = 5; mpc.branch(4, 3) = 0.09;
+            mpc.bus(3, 12:13) = mpc.bus(4, 12:13); mpc.bus(3, 3) = {c}; mpc.bus(4, 3) = {d}; {more}"
+        ))
+    };
+    for (ratings, [had, has], more, has_stayed) in [
+        ([9.0, 8.0], [[1.0, 2.0], [1.0, 2.0]], "", true),
+        ([9.0, 8.0], [[1.0, 2.0], [0.4, 0.9]], "", true),
+        ([11.0, 10.0], [[1.0, 2.0], [1.9, 3.5]], "", true),
+        ([9.0, 8.0], [[1.0; 2]; 2], "mpc.bus(4, 12) = 1.04;", true),
+        ([9.0, 8.0], [[1.0; 2]; 2], "mpc.branch(3, 1) = 5;", true),
+        // The buses have traded numbers, or may have.
+        ([9.0, 8.0], [[1.0, 2.0], [2.0, 1.0]], "", false),
+        (
+            [9.0, 8.0],
+            [[1.0, 2.0], [2.0, 1.0]],
+            "mpc.bus(4, 12) = 1;",
+            false,
+        ),
+        ([9.0, 8.0], [[1.0, 2.0], [0.9, 0.4]], "", false),
+        ([9.0, 8.0], [[1.0, 2.0], [2.0, 4.0]], "", false),
+        ([9.0, 8.0], [[1.0, 1.1], [0.7, 1.2]], "", false),
+        ([9.0, 8.0], [[1.0; 2]; 2], "", false),
+        ([9.0, 10.0], [[1.0, 2.0], [1.1, 1.9]], "", false),
+    ] {
+        let found = spurs(ratings, has, more).renumbering(&spurs([10.0, 9.0], had, more));
+        assert_eq!(found.is_empty(), has_stayed, "{ratings:?} {has:?} {more}");
+    }
+}
