@@ -111,6 +111,12 @@ fn a_period_whose_result_is_unverifiable_gets_no_outputs_that_a_successor_would_
 }
 
 #[test]
+fn new_outputs_leave_no_later_ones_that_they_make_wrong() {
+    let (verdict, _) = simulate_rough(11027, 2);
+    assert!(verdict.is_clean(), "{verdict}");
+}
+
+#[test]
 #[cfg_attr(not(tokio_unstable), ignore = "needs the flags in .cargo/config.toml")]
 fn a_seed_replays_exactly() {
     for seed in 0..4 {

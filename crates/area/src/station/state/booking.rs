@@ -280,11 +280,8 @@ impl State {
             let is_inherited =
                 self.booking.first_written.is_none() && self.steering.found.contains(&start);
             if start >= running && !is_inherited {
-                let gains = self
-                    .desk
-                    .gains(start)
-                    .or_else(|| Some(self.unordered(start)?.0));
-                if self.book_rest(start, time, gains.unwrap_or_default()) {
+                let gains = self.or_unordered(self.desk.gains(start), start);
+                if self.book_rest(start, time, gains) {
                     self.timing.dated_since.get_or_insert(time);
                 }
             }
@@ -309,6 +306,11 @@ impl State {
         if self.record.account.has_before(time) {
             self.note(Entry::Summed(time));
         }
+    }
+
+    /// The gains of a period's outputs, or else those of having none.
+    pub(super) fn or_unordered(&self, gains: Option<Arc<Gains>>, start: Timestamp) -> Arc<Gains> {
+        (gains.or_else(|| Some(self.unordered(start)?.0))).unwrap_or_default()
     }
 
     /// What a whole period with no outputs does, and whether a forecast says so. Batteries idle, and

@@ -38,6 +38,10 @@ pub struct Course {
     pub decision: Option<Decision>,
     /// Since when that has been wrong, or missing.
     pub doubt: Option<Duration>,
+    /// Since when the outputs that it last replaced had been wrong. Zero if they weren't, so no time is left.
+    pub moved_for: Duration,
+    /// Whether it has changed since the courses were last judged by each other's decisions.
+    pub has_news: bool,
     /// Since when its later periods have been for older input.
     stale: Option<Duration>,
     /// Since when its period has run with no outputs, and no new search.
@@ -65,6 +69,8 @@ impl Course {
         let mut course = Self {
             decision: None,
             doubt: Some(now),
+            moved_for: Duration::ZERO,
+            has_news: false,
             stale: None,
             bare: None,
             case: offer.as_ref().and_then(|it| it.case.clone()),
@@ -89,7 +95,10 @@ impl Course {
             .filter(|it| it.output == decision.output)
         {
             decision.output = last.output.clone();
+        } else {
+            self.moved_for = self.decision.as_ref().and(self.doubt).unwrap_or_default();
         }
+        self.has_news = true;
         self.inherited.take_if(|_| decision.case.is_some());
         (self.decision, self.doubt, self.stale) = (Some(decision), None, None);
     }
@@ -133,9 +142,22 @@ impl Course {
             }
         }
         self.stale = (!self.is_answered(case)).then(|| self.stale.unwrap_or(since));
-        self.reviewed = basis;
+        (self.reviewed, self.has_news) = (basis, true);
         if self.is_answered(case) || self.is_on_schedule() {
             self.answered = basis;
+        }
+    }
+
+    /// Whether it has outputs that would get more time than those that have been wrong `since`.
+    pub fn outlasts(&self, since: Duration) -> bool {
+        self.decision.iter().any(|it| it.first.is_some()) && self.doubt.is_none_or(|it| it > since)
+    }
+
+    /// Judges what stands by the stores that earlier periods are about to leave, for input that came at `since`.
+    pub fn foresee(&mut self, rest: &Rest, since: Duration) {
+        let first = (self.decision.as_ref()).and_then(|it| it.first_for(&rest.case));
+        if !self.is_answered(&rest.case) && !first.is_some_and(|it| it.suits(&rest.day(None))) {
+            self.doubt = Some(since);
         }
     }
 

@@ -15,7 +15,7 @@ use crate::Alarm;
 use crate::agent::Setting;
 use crate::station::outputs::{Output, Told};
 use crate::station::record::{Entry, Orders, Record, period_at};
-use crate::station::search::{Checked, Decision};
+use crate::station::search::{Checked, Decision, Rest};
 use crate::turns::Urgency;
 
 /// How long orders outlast their period, in case the registry's time is set back.
@@ -185,6 +185,9 @@ impl State {
                 course.give_up(cause);
             }
         }
+        if self.is_ready() {
+            self.foresee(&mut courses);
+        }
         courses.iter_mut().for_each(|it| it.cut_stale(now));
         self.steering.courses = courses;
     }
@@ -202,25 +205,64 @@ impl State {
     }
 
     fn review(&self, course: &mut Course, since: Duration) {
-        let (orders, heard) = (
-            course.orders.clone(),
-            self.heard.as_ref().expect("it is ready"),
-        );
+        let orders = course.orders.clone();
         if orders.has_ended(self.time()) || orders.schedule.is_none() && !orders.is_live {
             return course.hold(None, 0);
         }
         if course.reviewed == self.basis && !course.has_offer() {
             return;
         }
+        match self.rest_for(course) {
+            Ok(rest) => course.review(&rest, self.basis, since),
+            Err(cause) => course.hold(orders.has_passed().then(|| orders.alarm(cause)), self.basis),
+        }
+    }
+
+    fn rest_for(&self, course: &Course) -> Result<Rest, String> {
+        let (orders, heard) = (&course.orders, self.heard.as_ref().expect("it is ready"));
         let setting = Setting {
             start: orders.start,
             periods: orders.schedule.as_ref().map_or(1, |it| it.setpoints.len()),
             is_live: orders.is_live,
             ..heard.clone()
         };
-        match self.case_to_follow(&setting, course.case.as_ref()) {
-            Ok(case) => course.review(&self.rest_of(case, orders.is_live), self.basis, since),
-            Err(cause) => course.hold(orders.has_passed().then(|| orders.alarm(cause)), self.basis),
+        let case = self.case_to_follow(&setting, course.case.as_ref())?;
+        Ok(self.rest_of(case, orders.is_live))
+    }
+
+    /// Judges each period as if the earlier ones' decisions had been written and booked. Outputs that those
+    /// make wrong get only what is left of their time, and if that is none they go in the same writing.
+    fn foresee(&mut self, courses: &mut [Course]) {
+        let (now, time) = (self.now.steady, self.time());
+        if !courses.iter().any(|it| it.has_news) || courses.iter().any(|it| it.decision.is_none()) {
+            return;
+        }
+        let (mut booked, mut moved_for) = (None, None::<Duration>);
+        for course in courses {
+            if let Some(since) = moved_for.filter(|it| course.outlasts(*it))
+                && let Ok(rest) = self.rest_for(course)
+            {
+                course.foresee(&rest, since);
+            }
+            if course.is_overdue(now) {
+                course.give_up(SLOW);
+            }
+            course.has_news = false;
+            let output = &course.decision.as_ref().expect("each has one").output;
+            let (start, orders) = (output.start, &course.orders);
+            if !orders.is_live || orders.has_ended(time) || self.desk.has_tried(output) {
+                continue;
+            }
+            let gains = output.gains.clone().filter(|_| !output.outputs.is_empty());
+            let gains = self.or_unordered(gains, start);
+            if !self.record.account.has(start, time.max(start), &gains) {
+                booked.get_or_insert_with(|| self.record.account.clone());
+                self.record.account.book(start, time.max(start), gains);
+                moved_for = moved_for.into_iter().chain([course.moved_for]).min();
+            }
+        }
+        if let Some(account) = booked {
+            self.record.account = account;
         }
     }
 

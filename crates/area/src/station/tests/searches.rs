@@ -182,7 +182,6 @@ async fn outputs_wait_for_other_areas_results_only_briefly_and_before_their_peri
 
 /// The second period spends what the first charges. New input costs the first its outputs.
 #[tokio::test]
-#[should_panic = "later-outputs-outlast-their-charge"]
 async fn outputs_that_rest_on_withdrawn_ones_go_within_three_seconds_of_the_input() {
     let mut plant = Plant::new([0.0; 2], [0.0; 2]);
     plant.pass_fallback(1.8).await;
@@ -194,8 +193,5 @@ async fn outputs_that_rest_on_withdrawn_ones_go_within_three_seconds_of_the_inpu
     assert!(plant.orders(0).is_empty());
     plant.wait(Duration::from_secs(3) - PATIENCE);
     let mwh = plant.mwh_at(super::plant::at(2, 0.0));
-    assert!(
-        mwh.iter().all(|it| *it > -1e-6),
-        "later-outputs-outlast-their-charge: {mwh:?}"
-    );
+    assert!(mwh.iter().all(|it| *it > -1e-6), "{mwh:?}");
 }
