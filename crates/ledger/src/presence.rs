@@ -181,6 +181,7 @@ impl Ledger {
                 "it is heard again"
             };
             (self.area_mut(id)?).tell(id, step, EventKind::Alarm, detail.into());
+            self.warn_neighbours(id, step);
         }
         Ok(())
     }

@@ -48,6 +48,7 @@ impl Ledger {
         );
         if reply == Reply::Done {
             self.meet_section(&feeder, &id);
+            self.doubt_tie(&id, step.at);
             // Above any that a removed tie of this name had, so its late switches are refused.
             let revision = self.last_order(&about_tie(&id));
             let now = self.cycle.as_ref().and_then(|it| self.now(it, step));
@@ -157,7 +158,7 @@ impl Ledger {
         if let (None, Some(at)) = (&by, at.or(now)) {
             tie.switched_at = at;
         }
-        self.settle_tie(id, at.filter(|_| by.is_some()));
+        self.settle_tie(id, at);
         self.pin_reading(&tie.feeder);
         self.pin_reading(&tie.neighbour);
         match (by, at) {

@@ -2,11 +2,12 @@
 //!
 //! Only the neighbour that reported a switch has it on file. An area reports its switches again before
 //! it offers a summary or a result, so with either it confirms its ties. It then waits for the other.
-//! Saved summaries stay current, since no area follows a schedule without a result.
+//! Saved summaries stay current, since no area follows a new schedule without a result. An old one has
+//! its result already, so a finding tells each area of the doubt from the start.
 
 use std::collections::BTreeSet;
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Step;
@@ -15,6 +16,10 @@ use crate::{AreaView, EventKind, Ledger, Outcome, Reply, Standing};
 const UNCONFIRMED: &str = "the registry may have lost a switch of tie";
 /// More switches than a lost history can have had, so that no area meets a revision twice.
 const REVISIONS_SKIPPED: u64 = 1 << 20;
+/// No tie has this name. It stands for those whose adding was lost too.
+const LOST_TIES: &str = "";
+/// For this long after a loss, a tie that is added may be one of those.
+const REPEATING: SignedDuration = SignedDuration::from_hours(24);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Unconfirmed {
@@ -24,6 +29,16 @@ pub(crate) struct Unconfirmed {
     is_shown: bool,
 }
 
+impl Unconfirmed {
+    fn new(since: Timestamp, awaited: BTreeSet<String>) -> Self {
+        Self {
+            since,
+            awaited,
+            is_shown: false,
+        }
+    }
+}
+
 /// Whether the log may have gone back between two views, by their [`AreaView::ties_revision`].
 pub fn may_have_lost_switches(before: u64, after: u64) -> bool {
     (after.checked_sub(before)).is_none_or(|rise| rise > REVISIONS_SKIPPED / 2)
@@ -31,18 +46,40 @@ pub fn may_have_lost_switches(before: u64, after: u64) -> bool {
 
 impl Ledger {
     pub(crate) fn doubt_ties(&mut self, step: &mut Step) -> Outcome {
-        for (id, tie) in &self.ties {
-            let (since, awaited) = (step.at, [tie.feeder.clone(), tie.neighbour.clone()].into());
-            (self.v7.unconfirmed_ties).insert(
-                id.clone(),
-                Unconfirmed {
-                    since,
-                    awaited,
-                    is_shown: false,
-                },
-            );
+        let doubt = Unconfirmed::new(step.at, BTreeSet::new());
+        self.v7.unconfirmed_ties.insert(LOST_TIES.into(), doubt);
+        for id in Vec::from_iter(self.ties.keys().cloned()) {
+            self.doubt_tie(&id, step.at);
+        }
+        for area in Vec::from_iter(self.areas.keys().cloned()) {
+            self.warn_neighbours(&area, step);
         }
         Ok(Reply::Done)
+    }
+
+    /// It does nothing unless the log may have gone back lately.
+    pub(crate) fn doubt_tie(&mut self, id: &str, now: Timestamp) {
+        let (doubts, tie) = (&mut self.v7.unconfirmed_ties, &self.ties[id]);
+        let since = doubts.get(LOST_TIES).map(|it| it.since);
+        if let Some(since) = since.filter(|it| now.duration_since(*it) < REPEATING) {
+            let awaited = [tie.feeder.clone(), tie.neighbour.clone()].into();
+            doubts.insert(id.into(), Unconfirmed::new(since, awaited));
+        }
+    }
+
+    /// An area that runs repeats a lost switch at once, so a neighbour that runs needn't hold. A silent one can't.
+    pub(crate) fn warn_neighbours(&mut self, area: &str, step: &mut Step) {
+        if self.presence(area).silent_since.is_none() {
+            return;
+        }
+        let ties = (self.ties_of(area)).map(|(id, tie)| (id.clone(), tie.other(area).to_owned()));
+        let waiting = ties.filter(|(id, other)| self.unconfirmed_by_neighbour(other, id).is_some());
+        for (id, other) in Vec::from_iter(waiting) {
+            let detail = format!("{area} is silent, and has yet to confirm tie {id}");
+            let entry = self.areas.get_mut(&other).expect("it is enrolled");
+            entry.ties_revision += REVISIONS_SKIPPED;
+            entry.revise_ties(&other, step, detail);
+        }
     }
 
     /// A result is given once, so an area that offers one isn't yet shown a dispute, and can try again.
@@ -85,7 +122,13 @@ impl Ledger {
     /// Why an area that has told all it knows of a tie still can't rely on its feeder.
     pub(crate) fn wait_for_neighbour(&self, area: &str, id: &str) -> Option<String> {
         let awaited = &self.v7.unconfirmed_ties.get(id)?.awaited;
-        let other = awaited.first().filter(|_| !awaited.contains(area))?;
+        (self.unconfirmed_by_neighbour(area, id)).filter(|_| !awaited.contains(area))
+    }
+
+    /// The same, whether or not it has told.
+    fn unconfirmed_by_neighbour(&self, area: &str, id: &str) -> Option<String> {
+        let awaited = &self.v7.unconfirmed_ties.get(id)?.awaited;
+        let other = awaited.iter().find(|it| *it != area)?;
         (self.areas[other].standing != Standing::Retired).then(|| {
             format!(
                 "{UNCONFIRMED} {id}: a summary from {other}, a new switch or an administrator settles that"
@@ -99,13 +142,21 @@ impl Ledger {
             (tie.disputed.then(|| tie.dispute(id))).or_else(|| self.wait_for_neighbour(area, id))
         })
     }
+
+    /// Those, and the ones that it will have once it has confirmed its ties.
+    pub(crate) fn tie_findings(&self, area: &str) -> impl Iterator<Item = String> {
+        self.ties_of(area).filter_map(move |(id, tie)| {
+            let dispute = tie.disputed.then(|| tie.dispute(id));
+            dispute.or_else(|| self.unconfirmed_by_neighbour(area, id))
+        })
+    }
 }
 
 impl AreaView {
-    /// Why nobody knows who feeds one of its ties.
+    /// Why nobody knows who feeds one of its ties. Until it has confirmed that tie, it isn't shown as disputed.
     pub fn dispute(&self) -> Option<String> {
-        let (id, tie) = self.ties.iter().find(|it| it.1.disputed)?;
-        Some((self.wait_for_neighbour().cloned()).unwrap_or_else(|| tie.dispute(id)))
+        let disputed = self.ties.iter().find(|it| it.1.disputed);
+        (self.wait_for_neighbour().cloned()).or(disputed.map(|(id, tie)| tie.dispute(id)))
     }
 
     /// The finding that a neighbour has yet to confirm a tie.

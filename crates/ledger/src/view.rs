@@ -203,7 +203,7 @@ impl Ledger {
     fn status(&self, id: &str) -> AreaStatus {
         let area = &self.areas[id];
         let refusals = area.refused_summary.iter().chain(&area.refused_fallback);
-        let disputes = self.tie_doubts(id);
+        let disputes = self.tie_findings(id);
         let unstated = (self.settings.live && area.enrolled().limits.is_none()).then(|| {
             let limits = Limits::UNSTATED;
             format!("its enrolment states no limits, so it is held to {limits}: enrol it again")

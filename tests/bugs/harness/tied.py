@@ -2,8 +2,8 @@
 
 from signal import SIGTERM
 
-from . import TOP, iso, records, rows
-from .formats import charge_text, meter_text
+from . import TOP, iso, records, rows, until
+from .formats import charge_text, meter_text, rows_if_any
 from .room import Room, loading
 
 
@@ -24,6 +24,22 @@ class Tied(Room):
             self.deliver(area, "charge.csv", charge_text(iso(self.now()), {"store": 20}))
         self.start(*areas)
 
+    def pass_two_gates(self):
+        for _ in range(2):
+            self.wait_for_summaries()
+            cycle = self.gate()
+            self.expect("the result", lambda: self.results("t").get(cycle))
+
+    def take_hydro(self, area):
+        self.deliver(area, "ties.csv", f"time,tie,feeder\n{iso(self.now())},hydro,{area}\n")
+        self.expect("the receipt", (TOP / area / "input/ties.saved.csv").exists)
+
+    def load(self, name, has_hydro=False):
+        """The most that the rows in one of `t`'s output files put on its line."""
+        told = rows_if_any(self.state("t") / "outputs" / name)
+        exchanges = (complex(float(it["p_mw"]), float(it["q_mvar"])) for it in told)
+        return max((loading(it, has_hydro) for it in exchanges), default=0)
+
     def restore_all(self):
         """By the manual's steps, up to the start of the areas."""
         self.stop_all(SIGTERM)
@@ -37,6 +53,11 @@ class Tied(Room):
         self.start(*self.members, "scheduler")
         self.leader()
         self.point_admin(self.members)
+
+    def judge_unless_it_holds(self):
+        if not until(lambda: self.has_summary("t"), 15):
+            return True, "it holds"
+        return self.judge_next_gate()
 
     def judge_next_gate(self):
         """Whether `t`'s line can carry its outputs without the hydro plant."""

@@ -124,6 +124,7 @@ impl<S: Site> Agent<'_, S> {
     }
 
     async fn watch_registry(&self) -> Result<(), Error> {
+        let mut sure_of = None;
         loop {
             let seen = self.view();
             if seen.status.incarnation != self.session.incarnation() {
@@ -131,7 +132,12 @@ impl<S: Site> Agent<'_, S> {
                 return Err(Rule::Incarnation.refuse(cause).into());
             }
             self.site.note_unheeded(Unheeded::of(&seen));
-            self.site.note_view(&Setting::of(&seen));
+            let mut setting = Setting::of(&seen);
+            let ties = (seen.ties_revision, seen.ties.clone());
+            // An override that leaves the ties as this area knows them costs it no outputs.
+            (setting.dispute).take_if(|_| sure_of.as_ref() == Some(&ties));
+            sure_of = setting.dispute.is_none().then_some(ties);
+            self.site.note_view(&setting);
             self.site.note_twin(seen.status.has_standby);
             let findings = Vec::from_iter(seen.status.plant_findings());
             (self.site).note_findings((!findings.is_empty()).then(|| findings.join("; ")));

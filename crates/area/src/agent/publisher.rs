@@ -100,7 +100,10 @@ impl<S: Site> Agent<'_, S> {
                 limits: sent.limits(&view),
             };
             let inherited = inherited.filter(|it| task.input == Ok(it.0));
-            let is_kept = inherited.is_some() && view.status.basis.reason().is_none();
+            // Only a summary that is offered makes the neighbour confirm a tie.
+            let is_kept = inherited.is_some()
+                && view.status.basis.reason().is_none()
+                && setting.dispute.is_none();
             self.site.progress(input.files, Progress::Working);
             let work = Work {
                 agent: self,

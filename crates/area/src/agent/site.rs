@@ -24,7 +24,7 @@ pub struct Setting {
     pub ties_revision: u64,
     /// What the registry knows of them.
     pub ties: BTreeMap<String, Tie>,
-    /// Why nobody knows who feeds one of them.
+    /// Why nobody knows who feeds one of them. If none is `disputed`, it only stops the outputs.
     pub dispute: Option<String>,
     /// When the open gate is due, if gates keep to the clock.
     pub gate: Option<Timestamp>,
@@ -48,7 +48,7 @@ impl Setting {
     }
 
     pub(crate) fn take_newer_ties(&mut self, other: &Self) {
-        if other.ties_revision > self.ties_revision {
+        if other.ties_revision >= self.ties_revision {
             (self.ties_revision, self.ties) = (other.ties_revision, other.ties.clone());
             (self.feeders, self.dispute) = (other.feeders.clone(), other.dispute.clone());
         }

@@ -397,7 +397,10 @@ impl State {
         {
             self.repeat_switches();
         }
-        let is_older = |it: &Setting| it.ties_revision < setting.ties_revision;
+        let is_older = |it: &Setting| {
+            it.ties_revision < setting.ties_revision
+                || it.ties_revision == setting.ties_revision && it.dispute != setting.dispute
+        };
         let older = self.heard.clone().filter(is_older);
         self.viewed = Some(setting);
         older.into_iter().for_each(|it| self.take_setting(it));
@@ -416,6 +419,7 @@ impl State {
         }
         if self.heard.replace(setting.clone()).is_none_or(|it| {
             (it.start, it.is_live, it.ties) != (setting.start, setting.is_live, setting.ties)
+                || it.dispute != setting.dispute
         }) {
             self.keep_rows();
             self.watch_clock();

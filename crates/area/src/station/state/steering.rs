@@ -220,6 +220,9 @@ impl State {
 
     fn rest_for(&self, course: &Course) -> Result<Rest, String> {
         let (orders, heard) = (&course.orders, self.heard.as_ref().expect("it is ready"));
+        if let Some(cause) = heard.dispute.as_ref().filter(|_| orders.schedule.is_some()) {
+            return Err(cause.clone());
+        }
         let setting = Setting {
             start: orders.start,
             periods: orders.schedule.as_ref().map_or(1, |it| it.setpoints.len()),

@@ -216,7 +216,9 @@ impl State {
         if self.awaits_switch(setting) {
             return Err(format!("the switches in {TIE_SWITCHES} are not yet saved"));
         }
-        let dispute = setting.dispute.clone();
+        // It confirms its ties with a summary or a result, so it must be able to make those.
+        let is_disputed = setting.ties.values().any(|it| it.disputed);
+        let dispute = setting.dispute.clone().filter(|_| is_disputed);
         (dispute.or_else(|| self.contradiction(setting))).map_or(Ok(()), Err)
     }
 }
