@@ -23,6 +23,17 @@ The leader finds the last write's era in its log, so no snapshot is taken betwee
 At first the doubt made every tied area's summary stale. Three of the simulation's scenarios failed, two on promise 3. So summaries stand, and the wait for a result keeps the outputs safe.
 A refused result also showed the dispute at once, so the first of two areas that started together could not have passed. It now tries for 30 s.
 
+## Schedules that had passed
+
+The wait for a result [didn't cover them](bugs/restored-area-resumes-on-old-tie.md). Now a finding stops the outputs, but not the summary that confirms a tie.
+
+| option, weighed on paper | why, or why not |
+| --- | --- |
+| Show the tie as disputed at once | Neither neighbour could make the summary that confirms it |
+| Only a start waits, before it resumes a schedule | A running area [turns back too](bugs/override-turns-running-area-back.md) |
+| Every area holds on the finding | An override that lost nothing would cost running neighbours their outputs until the next gate |
+| An area holds unless it has run on with unchanged ties | Built. One that never heard of the lost switch is told by a leap of its revision, once the neighbour is found silent |
+
 ## A trap
 
 When a summary is refused, both neighbours' revisions of their ties rise, so that the other offers one too. Areas took a fall of that revision
