@@ -73,6 +73,8 @@ def test_the_promise_holds(script, tmp_path):
         pytest.skip(f"it can't mount here: {last}")
     if code and ("network namespace could not" in last or "must be run as root" in last):
         pytest.skip(f"it lacks the right or the tools here: {last}")
+    if code and "has no fanotify" in last:
+        pytest.skip(last)
     if code and re.search(r"set \w*FLEXGATE", last):
         pytest.skip(f"it needs an earlier release: {last}")
     assert code == 0, f"no verdict:\n{said[-4000:]}"

@@ -126,11 +126,9 @@ async fn deliver_and_wait<R: Reader>(
     // that, and the file is then not placed.
     let ((ask, asked), (answer, answered)) = (oneshot::channel(), oneshot::channel());
     let delivery = tokio::task::spawn_blocking(move || {
-        // What the role takes away are events, which undo nothing.
-        let is_event = inbox.reader().absence(&name) == crate::Absence::Usual;
         let mut is_abandoned = false;
         let placed = inbox.deliver_if(&name, &body, || {
-            is_abandoned = !(is_event || ask.send(()).is_ok() && answered.blocking_recv().is_ok());
+            is_abandoned = ask.send(()).is_err() || answered.blocking_recv().is_err();
             !is_abandoned
         });
         if is_abandoned {

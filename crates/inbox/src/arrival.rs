@@ -27,8 +27,11 @@ pub struct Arrival {
     pub placed: SystemTime,
     /// When it came, at the earliest and the latest. `None` if that was before this process looked.
     pub between: Option<[SystemTime; 2]>,
-    /// Whether others may have come and gone before it, while the process was down, paused or too slow.
+    /// Whether others may have come and gone before it, while the process was down or paused.
     pub follows_gap: bool,
+    /// Whether one is known to have, unread. Only a [cumulative](crate::Reader::is_cumulative) name has this.
+    #[serde(skip)]
+    pub follows_loss: bool,
     /// The file whose place it took even so, if [`crate::Inbox::tether`] shows that.
     pub replaced: Option<Digest>,
     /// Whether it was written after its folder got its [`crate::mark`], and so is no part of a restore.
@@ -63,6 +66,7 @@ impl Arrival {
         placed: UNIX_EPOCH,
         between: None,
         follows_gap: false,
+        follows_loss: false,
         replaced: None,
         follows_mark: false,
     };
@@ -76,6 +80,7 @@ impl Arrival {
             placed: time,
             between: Some([time; 2]),
             follows_gap: false,
+            follows_loss: false,
             replaced: None,
             follows_mark: false,
         }
@@ -139,6 +144,7 @@ impl Gap {
             placed,
             between,
             follows_gap,
+            follows_loss: false,
             replaced: None,
             follows_mark: self.marked.is_some_and(|it| it < stamp),
         }

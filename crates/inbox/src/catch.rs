@@ -10,7 +10,7 @@ use crate::entry::{Entry, Identity, changed, identity};
 use crate::{Arrival, Content, File};
 
 /// Any more count as missed.
-const MOST_HELD: usize = 64;
+pub const MOST_HELD: usize = 64;
 
 /// What has come under one name, the oldest first.
 pub struct Catch {
@@ -19,6 +19,8 @@ pub struct Catch {
     earlier: usize,
     /// Whether a file was made, written or removed under the name too.
     pub has_others: bool,
+    /// Whether the name has no file, for all that has been heard.
+    pub is_vacant: bool,
 }
 
 struct Caught {
@@ -35,6 +37,12 @@ pub struct Overtaken {
     pub arrival: Arrival,
     /// As [`crate::writes::Writes::turn`].
     pub turn: u64,
+}
+
+/// It never waits, whatever kind of file that is.
+pub fn open(path: &Path) -> std::io::Result<fs::File> {
+    let flags = libc::O_NONBLOCK | libc::O_NOCTTY;
+    (fs::File::options().read(true).custom_flags(flags)).open(path)
 }
 
 impl Caught {
@@ -55,16 +63,13 @@ impl Catch {
             files: Vec::new(),
             earlier: 0,
             has_others: true,
+            is_vacant: true,
         }
     }
 
-    /// Call as soon as a file has been renamed to `path`.
-    pub fn add(&mut self, path: &Path, turn: u64) {
-        let flags = libc::O_NONBLOCK | libc::O_NOCTTY;
-        let file = fs::File::options()
-            .read(true)
-            .custom_flags(flags)
-            .open(path);
+    /// Call as soon as a file has been renamed to `path`. It may have been opened while it was `staged`.
+    pub fn add(&mut self, path: &Path, staged: Option<fs::File>, turn: u64) {
+        let file = staged.map_or_else(|| open(path), Ok);
         let open = file.and_then(|it| it.metadata().map(|metadata| (it, metadata)));
         let identity = open.as_ref().ok().map(|it| identity(&it.1));
         let is_full = self.files.len() == MOST_HELD;
@@ -79,11 +84,20 @@ impl Catch {
         });
     }
 
-    /// Lets go of the file that the inbox has itself put there. Those that it replaced are not read.
-    pub fn skip_to(&mut self, own: Identity) {
+    /// Notes that the last rename stood for several.
+    pub fn miss_one(&mut self) {
+        self.files
+            .last_mut()
+            .into_iter()
+            .for_each(|it| it.renames += 1);
+    }
+
+    /// Lets go of the file that the inbox has itself put there. Returns whether it replaced any, which are not read.
+    pub fn skip_to(&mut self, own: Identity) -> bool {
         let place = self.files.iter().rposition(|it| it.identity == Some(own));
-        self.files.drain(..place.map_or(0, |it| it + 1));
         self.earlier = 0;
+        let skipped = self.files.drain(..place.map_or(0, |it| it + 1));
+        skipped.map(|it| it.renames).sum::<u32>() > 1
     }
 
     pub fn begin_read(&mut self) {
@@ -104,7 +118,7 @@ impl Catch {
         let mut files = Vec::from_iter(self.files.drain(..count));
         // If another has followed the one that was read, the bytes may be that one's.
         let own = files.pop_if(|_| place.is_some() && self.files.is_empty());
-        let is_only = !std::mem::take(&mut self.has_others) && own.is_some() && count == 1;
+        let is_queue = !std::mem::take(&mut self.has_others) && own.is_some() && count > 1;
         self.earlier = 0;
 
         let (mut overtaken, mut has_missed) = (Vec::new(), false);
@@ -115,7 +129,7 @@ impl Catch {
                 has_missed = true;
                 continue;
             };
-            arrival.follows_gap |= std::mem::take(&mut has_missed);
+            arrival.follows_loss = std::mem::take(&mut has_missed);
             overtaken.push(Overtaken {
                 file,
                 arrival,
@@ -127,11 +141,13 @@ impl Catch {
         };
         let same = overtaken.pop_if(|it| it.arrival.content == arrival.content);
         has_missed |=
-            own.is_some_and(|it| it.renames > 1) || same.is_some_and(|it| it.arrival.follows_gap);
-        if has_missed {
-            (arrival.follows_gap, arrival.replaced) = (true, None);
-        } else if is_only {
-            arrival.follows_gap = false;
+            own.is_some_and(|it| it.renames > 1) || same.is_some_and(|it| it.arrival.follows_loss);
+        arrival.follows_loss = has_missed;
+        if is_queue && !has_missed && overtaken.iter().all(|it| !it.arrival.follows_loss) {
+            let earlier = overtaken.iter_mut().map(|it| &mut it.arrival);
+            earlier
+                .chain([arrival])
+                .for_each(|it| it.follows_gap = false);
         }
         overtaken
     }

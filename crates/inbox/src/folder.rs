@@ -78,11 +78,9 @@ impl Folder {
     }
 
     /// Notes what the inbox has itself put in the folder, or removed.
-    pub fn note(&mut self, name: &str, placed: Option<(&File, Likeness)>, arrival: Arrival) {
+    pub fn note(&mut self, name: &str, placed: Option<(&File, Likeness)>, mut arrival: Arrival) {
+        arrival.follows_loss = placed.is_some_and(|(_, own)| self.writes.skip_to(name, own.0));
         *self.entry(name) = Entry::written(&self.path.join(name), placed, arrival);
-        if let Some((_, own)) = placed {
-            self.writes.skip_to(name, own.0);
-        }
     }
 
     /// Reads what has changed, and whatever could not be read before. A file that has been `sent`

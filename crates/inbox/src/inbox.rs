@@ -276,7 +276,8 @@ impl<R: Reader> Inbox<R> {
             (self.reader.admit_sent(value, previous))
                 .map_err(|cause| format!("{name}: {cause}"))?;
         }
-        if !is_awaited() {
+        let undoes_nothing = (new.value.iter()).any(|it| self.reader.undoes_nothing(name, it));
+        if !undoes_nothing && !is_awaited() {
             return Err("its sender has hung up".into());
         }
         let placed = draft.and_then(|it| it.dated(file.delivered)?.place(name));

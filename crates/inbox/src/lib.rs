@@ -21,6 +21,8 @@ mod order;
 mod pulse;
 mod saved;
 pub mod sender;
+mod staged;
+mod tally;
 mod tether;
 mod writes;
 
@@ -143,6 +145,11 @@ pub trait Reader: Send + Sync + 'static {
     /// What a new file would replace, if that may have come by another way than this inbox.
     fn replaced(&self, _name: &str) -> Option<Arc<[u8]>> {
         None
+    }
+
+    /// Whether a sent file is plainly older than none that has come, so that it counts even if its sender has hung up.
+    fn undoes_nothing(&self, _name: &str, _value: &Self::Value) -> bool {
+        false
     }
 
     /// Is given a valid file that was not placed, since its sender had hung up.

@@ -16,6 +16,8 @@ use crate::bell::await_events;
 use crate::catch::Catch;
 use crate::entry::Identity;
 use crate::inbox::lock;
+use crate::staged::Staged;
+use crate::tally::Tally;
 
 /// How long the thread that listens may outlast its folder.
 const LINGERING: Duration = Duration::from_secs(1);
@@ -37,9 +39,20 @@ struct Heard {
     catches: BTreeMap<String, Catch>,
     /// The watch on each of those files itself.
     watches: BTreeMap<String, i32>,
+    staged: Staged,
+    tally: Option<Tally>,
     /// How many changes have been heard, and which of them was each name's last.
     turn: u64,
     turns: BTreeMap<String, u64>,
+}
+
+impl Heard {
+    /// It is up to date.
+    fn tally(&mut self) -> Option<&mut Tally> {
+        let tally = self.tally.as_mut()?;
+        tally.listen(|name| self.catches.contains_key(name));
+        Some(tally)
+    }
 }
 
 impl Writes {
@@ -88,6 +101,9 @@ impl Writes {
         let mut heard = self.0.listen();
         if !heard.catches.contains_key(name) {
             self.0.watch(&mut heard, name);
+            if heard.catches.is_empty() && !self.is_deaf() {
+                heard.tally = Tally::of(&self.0.folder);
+            }
         }
         let is_watched = heard.watches.contains_key(name);
         let catch = (heard.catches.entry(name.into())).or_insert_with(Catch::partial);
@@ -98,10 +114,8 @@ impl Writes {
     }
 
     /// As [`Catch::skip_to`].
-    pub fn skip_to(&self, name: &str, own: Identity) {
-        if let Some(catch) = self.0.listen().catches.get_mut(name) {
-            catch.skip_to(own);
-        }
+    pub fn skip_to(&self, name: &str, own: Identity) -> bool {
+        (self.0.listen().catches.get_mut(name)).is_some_and(|it| it.skip_to(own))
     }
 
     pub fn retain(&self, names: &BTreeSet<String>) {
@@ -124,6 +138,7 @@ impl Listener {
             if is(ReadFlags::QUEUE_OVERFLOW) {
                 heard.written.clear();
                 heard.catches.clear();
+                heard.staged = Staged::default();
             }
             let Some(name) = event.file_name().map(|it| it.to_string_lossy()) else {
                 continue;
@@ -131,14 +146,30 @@ impl Listener {
             heard.turn += 1;
             let turn = heard.turn;
             heard.turns.insert(name.to_string(), turn);
-            if let Some(catch) = heard.catches.get_mut(&*name) {
-                match is(ReadFlags::MOVED_TO) {
-                    true => catch.add(&self.folder.join(&*name), turn),
-                    false => catch.has_others = true,
+            let tally = heard.tally().filter(|_| is(ReadFlags::MOVED_TO));
+            let renames = tally.map_or(0, |it| it.take(&name));
+            let Heard {
+                catches, staged, ..
+            } = &mut *heard;
+            if let Some(catch) = catches.get_mut(&*name) {
+                if is(ReadFlags::MOVED_TO) {
+                    let staged = staged.end_move(event.cookie());
+                    let were_joined = catch.is_vacant && staged.is_none() && renames > 1;
+                    catch.add(&self.folder.join(&*name), staged, turn);
+                    were_joined.then(|| catch.miss_one());
+                } else {
+                    catch.has_others = true;
                 }
+                catch.is_vacant = is(ReadFlags::DELETE) || is(ReadFlags::MOVED_FROM);
                 if !is(ReadFlags::MODIFY) {
                     self.watch(&mut heard, &name);
                 }
+            } else if is(ReadFlags::MOVED_FROM) {
+                staged.begin_move(&name, event.cookie());
+            } else if is(ReadFlags::DELETE) {
+                staged.remove(&name);
+            } else if !is(ReadFlags::MODIFY) && !catches.is_empty() {
+                staged.add(&self.folder, &name);
             }
             if is(ReadFlags::DELETE) || is(ReadFlags::MOVED_FROM) {
                 continue;
@@ -148,6 +179,7 @@ impl Listener {
                 false => heard.written.remove(&*name),
             };
         }
+        heard.staged.settle();
         heard
     }
 

@@ -45,7 +45,7 @@ impl Reader for Lists {
         let mut all = self.0.lock().unwrap();
         let list = snapshot.files.get(LIST).map(|it| it.bytes[0]);
         let list = list.filter(|it| all.last().is_none_or(|last| last.0 != *it));
-        all.extend(list.zip(snapshot.arrivals.get(LIST).map(|it| it.follows_gap)));
+        all.extend(list.zip(snapshot.arrivals.get(LIST).map(|it| it.follows_loss)));
     }
 }
 
@@ -167,6 +167,28 @@ fn a_paused_process_knows_whether_it_has_missed_a_file() {
         inbox.scan();
     }
     assert_eq!(taken(&inbox), [(1, false), (3, true), (4, false)]);
+}
+
+#[test]
+fn files_that_waited_in_the_folder_are_all_taken_however_fast_they_come() {
+    let rig = Rig::new();
+    let inbox = rig.start();
+    (1..=3).for_each(|byte| rig.put(&format!(".{byte}"), byte));
+    inbox.scan();
+    for byte in 1..=3 {
+        fs::rename(rig.folder.join(format!(".{byte}")), rig.folder.join(LIST)).unwrap();
+    }
+    assert_eq!(taken(&inbox), [1, 2, 3].map(|it| (it, false)));
+}
+
+#[test]
+fn a_draft_does_not_pass_for_an_earlier_one_of_its_name() {
+    let rig = Rig::new();
+    let inbox = rig.start();
+    rig.put(LIST, 1);
+    rig.put(LIST, 2);
+    fs::write(rig.folder.join("draft"), [3]).unwrap();
+    assert_eq!(taken(&inbox), [(2, true)]);
 }
 
 #[test]

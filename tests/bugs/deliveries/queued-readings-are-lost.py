@@ -1,15 +1,20 @@
-"""docs/area.md: "A running area takes queued forecasts, readings and switches in order, however quickly they are renamed in."
+"""docs/area.md: "A running area takes queued forecasts, readings and switches in order".
 
 Each of five stores has its own `charge.csv`, and all are renamed in at once. Every store is now empty, so none may be told to
 give power. With `--control` the files are 50 ms apart.
+With `--paused` or `--stopped` the area is so meanwhile, except in the control.
 """
 
+import signal
+import sys
 import time
 
-from harness import CONTROL, iso, main
+from harness import CONTROL, iso, main, until
 from harness.formats import charge_text
 from harness.one_area import Site
 from harness.plant import battery
+
+PAUSED, STOPPED = (it in sys.argv and not CONTROL for it in ("--paused", "--stopped"))
 
 
 def check():
@@ -20,6 +25,10 @@ def check():
     x.read()
     time.sleep(2)
     folder = x.folder("area") / "input"
+    if PAUSED:
+        x.send("area", signal.SIGSTOP)
+    if STOPPED:
+        x.stop("area", how=signal.SIGTERM)
     for name in names:
         x.plant.energy[name] = 0
         (folder / f".{name}").write_text(charge_text(iso(round(x.now(), 3)), {name: "0"}))
@@ -28,9 +37,14 @@ def check():
         (folder / f".{name}").rename(folder / "charge.csv")
         if CONTROL:
             time.sleep(0.05)
+    if STOPPED:
+        x.start("area")
+    x.send("area", signal.SIGCONT)
     time.sleep(6)
+    is_safe = lambda: x.loading() < 1.001 or not x.orders(0)
+    until(is_safe, 20 * STOPPED)
     status = x.status("area")
-    return x.loading() < 1.001 or not x.orders(0), (
+    return is_safe(), (
         f"it tells {x.table('now.csv')}, the line is at {x.loading():.0%}; alarm {status['alarm']}"
         f"; warnings {list(status['warnings'])}"
     )

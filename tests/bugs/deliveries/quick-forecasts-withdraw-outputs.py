@@ -1,4 +1,4 @@
-"""docs/area.md: "A running area takes queued forecasts... in order, however quickly they are renamed in."
+"""docs/area.md: "A running area takes queued forecasts, readings and switches in order".
 
 No fault. A sender renames in two routine forecasts, one straight after the other. Both start with the next period, and no
 figure changes. It does so twelve times. The running period's outputs must stand. With `--control` they are 50 ms apart.

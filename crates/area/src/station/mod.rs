@@ -224,6 +224,7 @@ impl Station {
             horizon: horizon.subscribe(),
             post: post.clone(),
             sightings: Mutex::default(),
+            switches: Mutex::default(),
             network_file: Mutex::default(),
             displaced: Displaced::new(config),
         });

@@ -132,6 +132,8 @@ pub struct Reader {
     /// The settings that were seen last, and the file that they name. Every look at the folder needs it.
     pub(super) network_file: Mutex<(Arc<[u8]>, Option<String>)>,
     pub(super) displaced: Displaced,
+    /// By tie, the latest row that has been in force.
+    pub(super) switches: Mutex<BTreeMap<String, Switch>>,
 }
 
 impl inbox::Reader for Reader {
@@ -162,9 +164,8 @@ impl inbox::Reader for Reader {
         }
     }
 
-    /// Not the forecast: a harmless one that was missed would cost the running period its outputs.
     fn is_cumulative(&self, name: &str) -> bool {
-        [METER, CHARGE, TIE_SWITCHES].contains(&name)
+        [FORECAST, METER, CHARGE, TIE_SWITCHES].contains(&name)
     }
 
     fn is_misnamed(&self, name: &str, other: &str, is_missing: bool) -> bool {
@@ -221,6 +222,15 @@ impl inbox::Reader for Reader {
         }
     }
 
+    fn undoes_nothing(&self, name: &str, inputs: &Inputs) -> bool {
+        let known = lock(&self.switches);
+        let is_latest = |new: &Switch| {
+            (known.get(&new.tie))
+                .is_none_or(|it| it.at < new.at || (it.at, &it.feeder) == (new.at, &new.feeder))
+        };
+        name == TIE_SWITCHES && inputs.switches.iter().all(is_latest)
+    }
+
     fn salvage(&self, name: &str, sent: &[u8]) {
         let file = inbox::File::new(sent.into(), std::time::UNIX_EPOCH);
         if let (METER, Ok(rows)) = (name, meter(&[(name.into(), file)].into())) {
@@ -236,6 +246,7 @@ impl inbox::Reader for Reader {
     fn take(&self, revision: &Revision) {
         self.log_readings(revision);
         self.displaced.note(revision);
+        revision.value.iter().for_each(|it| self.note_switches(it));
         self.post.send(Event::Inputs(revision.clone()));
     }
 }
@@ -333,6 +344,15 @@ impl Reader {
             day.map_err(|error| Error::new(SWITCHING, "", error))?;
         }
         Ok(inputs)
+    }
+
+    fn note_switches(&self, inputs: &Inputs) {
+        let mut known = lock(&self.switches);
+        for row in inputs.receipts.iter().chain(&inputs.switches) {
+            if known.get(&row.tie).is_none_or(|it| it.at <= row.at) {
+                known.insert(row.tie.clone(), row.clone());
+            }
+        }
     }
 
     fn has_tie(&self, id: &str) -> bool {

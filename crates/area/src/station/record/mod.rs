@@ -55,6 +55,13 @@ pub type Pins = BTreeMap<(String, String), grid::Identity>;
 /// By file: why an earlier active copy refused it, and the digest of the one that stood.
 pub type Refusals = BTreeMap<String, (String, Option<Digest>)>;
 
+/// Those of which a file that was never read may have had news.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Doubts {
+    pub ties: BTreeSet<String>,
+    pub stores: BTreeSet<String>,
+}
+
 /// A full summary, and what it was proved for.
 #[derive(Serialize, Deserialize)]
 pub struct Proved {
@@ -98,6 +105,7 @@ pub struct Record {
     /// A cycle's start, and how many bytes of its quota are used.
     pub quota: (Timestamp, u64),
     pub refusals: Refusals,
+    pub doubts: Doubts,
     /// What the writer last heard from the registry, and its clock. Only its own machine has this.
     pub heard: Option<Arc<(Setting, Clock)>>,
     /// Whether another machine may run as the writer, or have run since: the record was copied or shipped
@@ -160,6 +168,7 @@ pub enum Entry {
     Overlaps(Overlaps),
     Carriers(Carriers),
     Control(Control),
+    Doubts(Doubts),
 }
 
 impl Entry {
@@ -195,6 +204,7 @@ impl Default for Record {
             control: None,
             quota: Default::default(),
             refusals: Refusals::new(),
+            doubts: Doubts::default(),
             heard: None,
             is_foreign: false,
             deliveries: Arc::default(),
@@ -244,6 +254,7 @@ impl Record {
             Entry::Quota(start, used) => self.quota = (start, used),
             Entry::Heard(heard) => self.heard = heard,
             Entry::Refusals(refusals) => self.refusals = refusals,
+            Entry::Doubts(doubts) => self.doubts = doubts,
             Entry::Afresh => {
                 let old = std::mem::take(self);
                 (self.deliveries, self.own_switches) = (old.deliveries, old.own_switches);
@@ -296,6 +307,8 @@ impl Record {
         ];
         let logged = self.deliveries.iter();
         entries.extend(logged.map(|it| Entry::Delivered(it.0.clone(), Some(it.1.clone().into()))));
+        let doubts = Some(self.doubts.clone()).filter(|it| *it != Doubts::default());
+        entries.extend(doubts.map(Entry::Doubts));
         entries.extend(self.proved.clone().map(Entry::Proved));
         entries.extend(self.orders.iter().cloned().map(Entry::Orders));
         let told = self.told.iter();

@@ -11,7 +11,7 @@ use crate::station::inputs::{
     CHARGE, EARLIER_SWITCHES, FORECAST, Inputs, METER, Revision, SAVED_SWITCHES, Switch,
     TIE_SWITCHES,
 };
-use crate::station::record::Entry;
+use crate::station::record::{Doubts, Entry};
 
 const MOST_REVISIONS: usize = 64;
 const MOST_SWITCHES: usize = 256;
@@ -23,6 +23,7 @@ pub struct Backlog {
     has_gap: bool,
     /// The first of them whose forecast may be newer than the record.
     rows_from: usize,
+    pub doubts: Doubts,
 }
 
 fn are_alike(one: &Revision, other: &Revision, but: &[&str]) -> bool {
@@ -46,6 +47,7 @@ impl State {
             revisions,
             has_gap,
             rows_from,
+            ..
         } = &mut self.backlog;
         revisions.push(self.revision.clone());
         if revisions.len() > MOST_REVISIONS {
@@ -78,6 +80,7 @@ impl State {
 
     pub(super) fn replay_backlog(&mut self) {
         let (backlog, newest) = (std::mem::take(&mut self.backlog), self.revision.clone());
+        self.add_doubts(&backlog.doubts);
         if backlog.has_gap {
             self.forget_rows();
         }

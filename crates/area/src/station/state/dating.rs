@@ -359,7 +359,7 @@ impl State {
                 date: self.horizon.clock.date(date.min(now.files), now),
                 is_copy,
             };
-            if name == FORECAST && arrival.follows_gap {
+            if name == FORECAST && (arrival.follows_gap || arrival.follows_loss) {
                 let all = self.record.recall.forecasts();
                 own.unsure_forecasts = all
                     .filter(|it| Content::File(*it) != arrival.content)

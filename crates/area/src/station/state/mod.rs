@@ -10,6 +10,7 @@ mod course;
 mod dating;
 mod desk;
 mod device_ids;
+mod losses;
 mod masters;
 mod messages;
 mod outlook;
@@ -314,6 +315,7 @@ impl State {
             self.changed_at = Some(self.changed_at.map_or(went, |it| it.min(went)));
         }
         let inputs = self.revision.value.clone();
+        inputs.iter().for_each(|it| self.heed_losses(it, &before));
         if self.role.is_paired && !self.role.is_confirmed {
             inputs.iter().for_each(|it| self.keep_switches(it, &before));
             self.add_to_backlog(&before);

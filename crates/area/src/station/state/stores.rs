@@ -10,6 +10,7 @@ use jiff::Timestamp;
 
 use super::State;
 use super::booking::may_be_clipped;
+use super::losses::LOST;
 use crate::agent::Setting;
 use crate::station::clock::TOLERANCE;
 use crate::station::inputs::charge::{Charges, LONGEST_PROJECTION, in_future};
@@ -94,6 +95,13 @@ impl State {
         }
     }
 
+    /// Whether a store has a reading that may still be carried forward.
+    pub(super) fn has_usable_reading(&self, id: &str) -> bool {
+        let both = [&self.readings.gauges, &self.record.gauges];
+        let mut newest = both.into_iter().filter_map(|it| it.newest(id));
+        newest.any(|it| self.time().duration_since(it.0) <= LONGEST_PROJECTION + PERIOD)
+    }
+
     /// Gives `conditions` each store's state and spread at their start.
     ///
     /// A charger that is never read is as far from its plan as this area has told it to go.
@@ -120,7 +128,9 @@ impl State {
         let mut amiss = Amiss::default();
         for (store, row) in inputs.charges.rows() {
             let id = &store.id;
+            let is_in_doubt = self.record.doubts.stores.contains(id);
             let reading = match (row.filter(|_| is_fresh), gauges) {
+                (None, _) if is_in_doubt => Err(format!("a {CHARGE} {LOST}")),
                 (None, gauges) => (gauges.filter(|_| is_fresh && self.has_charge_point(id)))
                     .and_then(|it| it.newest(id))
                     .ok_or_else(|| format!("{CHARGE} has no recent reading for it")),
@@ -137,6 +147,7 @@ impl State {
             // One bad row undoes no promise that counted on that battery.
             let is_promised = || is_ordered && last.is_none_or(|it| !it.idle.contains(id));
             if let Err(cause) = state.clone()
+                && !is_in_doubt
                 && (is_charger || is_promised())
             {
                 let is_counted =

@@ -28,6 +28,10 @@ pub struct Switching {
     rows: Vec<Switch>,
     /// By tie, the last row of any file.
     filed: BTreeMap<String, Switch>,
+    /// By tie, the last row that was delivered to this process.
+    delivered: BTreeMap<String, Switch>,
+    /// Whether the last such file had all those ties, even one that had not switched again.
+    is_repeated: bool,
     /// The stamp of `ties.csv`, and when it may be renamed, unless it has been.
     file: Option<(SystemTime, Option<Duration>)>,
     sending: Option<Switch>,
@@ -53,6 +57,21 @@ impl Switching {
             sending,
             ..Self::of(record)
         };
+    }
+
+    pub fn note_delivery(&mut self, inputs: &Inputs) {
+        let rows = &inputs.switches;
+        let has_old = rows
+            .iter()
+            .any(|it| self.delivered.get(&it.tie) == Some(it));
+        (self.delivered).extend(rows.iter().map(|it| (it.tie.clone(), it.clone())));
+        self.is_repeated = (has_old || rows.is_empty()) && rows.len() == self.delivered.len();
+    }
+
+    /// Whether a file with no row for a tie leaves open that it has switched. A sender that repeats
+    /// its rows has none for a tie that never has.
+    pub fn may_leave_out(&self, tie: &str) -> bool {
+        !self.is_repeated || self.delivered.contains_key(tie)
     }
 
     pub fn refusal(&self) -> Option<String> {
@@ -213,6 +232,7 @@ impl State {
     /// Whether `setting` has the feeders that the plant has, and the points leave nothing in doubt.
     pub(super) fn check_switches(&self, setting: &Setting) -> Result<(), String> {
         self.check_points()?;
+        self.check_lost_switches(setting)?;
         if self.awaits_switch(setting) {
             return Err(format!("the switches in {TIE_SWITCHES} are not yet saved"));
         }

@@ -14,7 +14,7 @@ impl State {
     }
 
     /// It is on if all of its points are. With whether a gateway vouches for them all.
-    fn tie_state(&self, name: &str, setting: &Setting) -> Option<(PointState, bool)> {
+    pub(super) fn tie_state(&self, name: &str, setting: &Setting) -> Option<(PointState, bool)> {
         let tie = setting.ties.get(name)?;
         let row = Some(tie.feeder == *self.own_id()?);
         let points = self.record.points.states.iter().filter(|(id, point)| {

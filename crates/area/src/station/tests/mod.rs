@@ -10,6 +10,7 @@ mod histories;
 mod in_force;
 mod judged;
 mod live;
+mod losses;
 mod machine;
 mod margins;
 mod masters;
