@@ -60,6 +60,12 @@ We had taken [queued forecasts](bugs/queued-forecasts-pass-for-one.md) for a mat
 | --- | --- |
 | Look sooner | Judging a file takes longer than a rename |
 | Count the renames, and hold if a look finds two | Written first, and not run. Any sender with a queue would cost the running period its outputs, and lose readings as before |
-| **A thread that opens each file as it comes** | Chosen for readings and switches, and [undone for forecasts](bugs/quick-forecasts-withdraw-outputs.md). The next look takes them in order (`inbox/src/catch.rs`) |
+| **A thread that opens each file as it comes** | Chosen. The next look takes them in order (`inbox/src/catch.rs`) |
 
 The kernel joins like events that follow each other, so two renames in a pause would count as one. A watch on the file itself puts another event between them.
+`ties.csv` is usually not there to be watched, so fanotify counts its renames (`tally.rs`). A placeholder would have done too, but senders take the file's going for their receipt.
+
+No thread wakes between two renames of a queue. So a draft is opened when it is made, and known again by the rename's cookie (`staged.rs`).
+
+Where the bytes are gone even so, the next file makes up for its own rows. Other ties and stores are in doubt until they have a row, which costs a sender of whole files nothing.
+A forecast only warns, since [to hold cost a harmless pair its outputs](bugs/quick-forecasts-withdraw-outputs.md).

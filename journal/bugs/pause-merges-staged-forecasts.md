@@ -6,6 +6,5 @@ State: fixed. Rank 1.
 - **How it showed:** One forecast was put in by `install`. In a later pause two were renamed in from another folder, and passed for one. An old row stood: 147%, with no alarm.
 - **Cause:** The kernel joins like events, so a watch on the file itself keeps two renames apart. That watch was renewed only after a rename, and not for a file that was made anew.
 - **Fix:** It is renewed whenever the name gets or loses a file. With no such watch, one event is not taken as proof of one file.
-  That made the script hold. Forecasts were then [taken out of this mechanism](quick-forecasts-withdraw-outputs.md), so it now serves only readings and switches.
 - **Cost:** None found.
 - **Test:** `tests/bugs/deliveries/pause-merges-staged-forecasts.py`, and `crates/inbox/tests/unseen.rs`.

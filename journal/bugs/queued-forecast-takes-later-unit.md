@@ -6,6 +6,5 @@ State: fixed. Rank 1.
 - **How it showed:** A forecast, a `devices.csv` in another unit and a forecast in that unit came 2 ms apart. The restated unit was taken for a real change: 127%, with no alarm.
 - **Cause:** The overtaken forecast was judged with the folder's newest other files, though those came after it.
 - **Fix:** The listener numbers every change. Overtaken files are judged in that order, each with the files that came before it.
-  That made the script hold. Forecasts were then [taken out of this mechanism](quick-forecasts-withdraw-outputs.md), so it now serves only readings and switches.
 - **Cost:** None found. Of two `devices.csv` between two looks, only the last is read, as before.
 - **Test:** `tests/bugs/deliveries/queued-forecast-takes-later-unit.py`, and `crates/inbox/tests/unseen.rs`.

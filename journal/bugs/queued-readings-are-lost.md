@@ -1,9 +1,10 @@
 # queued-readings-are-lost
 
-State: open. Rank 1.
+State: fixed. Rank 1.
 
 - **Found by:** a model tester, on the fix of [queued-forecasts-pass-for-one](queued-forecasts-pass-for-one.md).
 - **How it showed:** Five `charge.csv`, each for one store, were renamed in back to back. An empty store was told to give power: 119%, with no alarm, in two runs of three. With 50 ms between them all are taken.
-- **Cause:** A file was replaced before the listener could open it. The inbox knows that it missed one, but the area doesn't heed that.
-- **Fix:** None tried. The bytes are gone, but the area could hold and raise an alarm until it is told again. Files sent by `PUT` don't overtake each other.
-- **Test:** `tests/bugs/deliveries/queued-readings-are-lost.py`, an expected failure that may hold by chance.
+- **Cause:** A file was replaced before the listener could open it. The inbox knew that it had missed one, but the area didn't heed that.
+- **Fix:** As for [queued-switch-is-lost](queued-switch-is-lost.md). After a loss, no earlier reading is carried forward for a store that the next file lacks. Nothing counts files during a stop, so a new one that leaves out a battery then counts as a loss.
+- **Cost:** Such a store is idle until it is read, even in a period that counted on it. Whole files cost nothing. A charger's own file that is replaced during a stop, by one with every battery, still goes unnoticed.
+- **Test:** `tests/bugs/deliveries/queued-readings-are-lost.py`, also with `--paused` and `--stopped`, and `crates/area/src/station/tests/losses.rs`.

@@ -11,3 +11,5 @@ State: open. Rank 1.
 - **Left:** Two cases, for which no fix is possible. The area holds, and its alarm asks for a forecast with that period.
   If the forecast comes twice during a stop, the first one's bytes are gone. The folder is the same as if it had changed the running row, and to keep the old row then is [restart-brings-back-old-row](restart-brings-back-old-row.md). The Rust test plays both. The script with `--twice` is an expected failure.
   If the kernel allows no link at all, as to another user's file that the area can't write, nothing outlasts a stop to count the forecasts. A pause needs no link.
+  Both histories were also run on the real program, with the first forecast a repeat, or raising the load from 2.5 to 3.5 MW. The forecast and its link had the same bytes, link counts and 2 s between their stamps.
+  The old row's outputs, which the first history needs, load the line to 147% in the second.

@@ -12,3 +12,5 @@ State: open. Rank 2.
   Take a restore that is whole, after which the battery comes back, and the same empty list reaches only the stopped standby. It leaves the same bytes with the same dates, and there the standby's list is the right one.
   Any time that is allowed for a stall loses such a delivery silently. So they conflict. The alarm begins when the standby starts, and one delivery ends it.
   `a_list_that_trails_a_restore_conflicts_until_one_is_delivered`, in `crates/area/src/station/tests/histories.rs`, plays both.
+  On the real program, with the list renamed in as `rsync` does, both left nine files and the same list, with its stamps and the folder's 3 s after the rest.
+  No order can be right for both. Idling each battery on which the lists differ would be safe in this script, but not for a load or a switch, and was not built.

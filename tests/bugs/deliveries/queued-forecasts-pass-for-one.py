@@ -2,9 +2,11 @@
 
 While the area is stopped, a sender renames in the two forecasts that it had queued, one straight after the other.
 The first raises the running period's load, and the second starts with the next. With `--control` they are 50 ms apart.
-With `--running` or `--paused` the area is not stopped.
+With `--running` or `--paused` the area is not stopped. With `--in-place` they are written over the file, and its control waits 3 s.
 """
 
+import os
+import shutil
 import signal
 import sys
 import time
@@ -13,7 +15,7 @@ from harness import CONTROL, iso, main
 from harness.one_area import Site
 from harness.plant import battery
 
-RUNNING, PAUSED = (it in sys.argv for it in ("--running", "--paused"))
+RUNNING, PAUSED, IN_PLACE = (it in sys.argv for it in ("--running", "--paused", "--in-place"))
 
 
 def check():
@@ -31,9 +33,10 @@ def check():
         lines = (f"{iso(x.at(n))},{x.load.get(n, 1.0)},0,0.5\n" for n in range(first, 130))
         (folder / f".queued-{first}").write_text("time,factory,sun,half\n" + "".join(lines))
     for first in 0, 1:
-        (folder / f".queued-{first}").rename(folder / "profiles.csv")
+        put = shutil.copyfile if IN_PLACE else os.rename
+        put(folder / f".queued-{first}", folder / "profiles.csv")
         if CONTROL:
-            time.sleep(0.05)
+            time.sleep(3 if IN_PLACE else 0.05)
     if PAUSED:
         x.send("area", signal.SIGCONT)
     elif not RUNNING:
