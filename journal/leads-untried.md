@@ -12,8 +12,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Payments | Corrections at different copies may be misordered if a machine on a wrong clock reboots before it learns the time | Reading |
 | Gateway | A master's cut of up to 35 s goes unbooked if one connects again first. A wiped area forgets its master if the registry was restored from before that | Reading |
 | Restores | After an override, a running area may keep its outputs on a lost switch. An area that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
-| Deliveries | A former list with an old date is dropped if it reaches only a stopped standby, within 10 s of its whole folder. Two forecasts that are written in place between two looks may pass for one | Reading |
-| | With wrong clocks and `trial = true`, a load left two ties disputed | Seen once |
+| Deliveries | With wrong clocks and `trial = true`, a load left two ties disputed | Seen once |
 | Networks | [Four suspicions](leads-networks.md) are unfixed | Reading |
 | | While a refused case lies in the folder, an ordinary outage list may wait for it | Reading |
 | Scheduler | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
