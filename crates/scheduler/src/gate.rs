@@ -273,10 +273,11 @@ impl Gate {
     async fn draft(&self, cycle: u64, window: Window) -> anyhow::Result<Draft> {
         let patience = STANDBY_PATIENCE.min(window.solve_time());
         stand_by(&self.is_eager, window.seen + patience).await;
-        let (frozen, shared) =
-            tokio::join!(self.client.frozen(cycle), self.solver.deliveries.newest());
+        let newest = self.solver.deliveries.newest(window.seen + patience);
+        let (frozen, shared) = tokio::join!(self.client.frozen(cycle), newest);
         let (frozen, shared) = (Arc::new(frozen?), shared?);
-        let solved = (self.solver).solve(shared.inputs()?, &frozen, window.solve_time());
+        let inputs = (shared.inputs()?).for_cycle(&self.client, &shared.version, &frozen.cycle);
+        let solved = (self.solver).solve(inputs.await?, &frozen, window.solve_time());
         let solved = solved.await?;
         stand_by(&self.is_active, Instant::now() + STANDBY_DELAY).await;
         let Plan { parts, outcome, .. } = &solved.plan;

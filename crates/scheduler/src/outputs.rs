@@ -118,10 +118,13 @@ impl Keeper {
     ) -> anyhow::Result<()> {
         let cycle = schedule.header().cycle;
         let ended = self.client.cycles(Span::cycles(cycle, cycle)).await?.pop();
-        let Some(version) = ended.and_then(|it| it.schedule?.inputs) else {
+        let Some((version, cycle)) = ended.and_then(|it| Some((it.schedule?.inputs?, it.cycle)))
+        else {
             return Ok(());
         };
-        let inputs = self.deliveries.at(version).await?.inputs()?;
+        let shared = self.deliveries.at(version).await?;
+        let inputs = (shared.inputs()?).for_cycle(&self.client, &shared.version, &cycle);
+        let inputs = inputs.await?;
         let threads = self.threads;
         let haste = move || match next.has_changed() {
             Ok(false) => Haste::None,

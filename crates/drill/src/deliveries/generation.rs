@@ -1,6 +1,8 @@
 //! Checks that each schedule kept the plants' limits and ramps, and studied the contingencies, of the
 //! inputs that it names.
 
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
 use ledger::Cycle;
 use protocol::{Client, Span};
@@ -11,16 +13,14 @@ const TOLERANCE_MW: f64 = 0.01;
 
 /// Returns what is wrong. The client must be a scheduler's.
 pub async fn check(client: &Client) -> Result<Vec<String>> {
-    let (mut wrong, mut last) = (Vec::new(), None);
+    let (mut wrong, mut last) = (Vec::new(), None::<(Schedule, Arc<Inputs>)>);
     for ended in client.cycles(Span::ALL).await? {
         let (cycle, Some(version)) = (ended.cycle, ended.schedule.and_then(|it| it.inputs)) else {
             continue;
         };
-        let inputs = Inputs::of(
-            client
-                .fetch_inputs(&client.inputs_at(version).await?)
-                .await?,
-        )?;
+        let version = client.inputs_at(version).await?;
+        let inputs = Arc::new(Inputs::of(client.fetch_inputs(&version).await?)?);
+        let inputs = inputs.for_cycle(client, &version, &cycle).await?;
         let schedule = client.schedule(cycle.number).await?;
         let earlier =
             last.and_then(|(last, then)| Earlier::new(&last, Some(&then), &inputs, &cycle));

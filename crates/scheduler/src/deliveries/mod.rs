@@ -25,7 +25,7 @@ use protocol::Client;
 use protocol::calls::FileChange;
 use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Inputs;
 use crate::alarms::{Alarm, Alarms};
@@ -119,11 +119,12 @@ impl Deliveries {
         }
     }
 
-    /// The inputs in force, with any file that was dropped a moment ago.
-    pub async fn newest(&self) -> anyhow::Result<Arc<Shared>> {
+    /// The inputs in force, with any file that was dropped a moment ago. If other senders keep
+    /// overtaking that file, it is offered only `until` then.
+    pub async fn newest(&self, until: Instant) -> anyhow::Result<Arc<Shared>> {
         let inbox = self.inbox.clone();
         _ = timeout(DISK_PATIENCE, spawn_blocking(move || inbox.scan())).await;
-        self.settle().await
+        self.settle(until).await
     }
 
     pub async fn run(&self, alarms: &Alarms) -> Infallible {
@@ -148,7 +149,7 @@ impl Deliveries {
     async fn follow(&self, alarms: &Alarms) -> anyhow::Result<Infallible> {
         let mut changed = self.changes();
         loop {
-            let version = self.settle().await?.version.version;
+            let version = self.settle(Instant::now()).await?.version.version;
             alarms.clear("inputs");
             tokio::select! {
                 _ = changed.changed() => {}
@@ -170,8 +171,9 @@ impl Deliveries {
         Ok(shared)
     }
 
-    /// Returns once the registry has every file that is due and fits.
-    async fn settle(&self) -> anyhow::Result<Arc<Shared>> {
+    /// Returns once the registry has every file that was due and fits. It leaves those that come
+    /// meanwhile to the next turn, since a busy feed always has another.
+    async fn settle(&self, until: Instant) -> anyhow::Result<Arc<Shared>> {
         let mut has_waited = self.turn.lock().await;
         loop {
             let shared = self.refresh().await?;
@@ -185,7 +187,8 @@ impl Deliveries {
             if changes.is_empty() {
                 changes = self.returning(&shared).await?;
             }
-            if changes.is_empty() {
+            let is_sound = changes.is_empty();
+            if is_sound {
                 let search = timeout(HISTORY_PATIENCE, self.find_replaced(&shared.version));
                 let has_history = matches!(search.await, Ok(Ok(())));
                 self.desk().settle();
@@ -194,13 +197,29 @@ impl Deliveries {
             if changes.is_empty() {
                 return Ok(shared);
             }
+            // However this ends, there is more to settle.
+            self.desk().changed.send_replace(());
             let (previous, files) = (
                 shared.version.version,
                 Vec::from_iter(changes.keys().cloned()),
             );
             match self.client.deliver_inputs(previous, changes).await {
-                Ok(()) => tracing::info!(version = previous + 1, ?files, "saved new inputs"),
-                Err(error) if error.rule() == Some(Rule::Overtaken) => {}
+                Ok(()) => {
+                    tracing::info!(version = previous + 1, ?files, "saved new inputs");
+                    if is_sound {
+                        // A later version may be an administrator's, and not judged yet.
+                        let newest = self.refresh().await?;
+                        if newest.version.version == previous + 1 {
+                            return Ok(newest);
+                        }
+                        return self.at(previous + 1).await;
+                    }
+                }
+                Err(error) if error.rule() == Some(Rule::Overtaken) => {
+                    if is_sound && until <= Instant::now() {
+                        return Ok(shared);
+                    }
+                }
                 Err(error) => return Err(error.into()),
             }
         }

@@ -16,7 +16,7 @@ const EACH: &str = "*";
 /// Names go into alarms, which the registry keeps.
 const MOST_NAME_BYTES: usize = 200;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Contingencies {
     pub all: Vec<Contingency>,
     /// Each with its contingency's place.

@@ -2,6 +2,7 @@
 
 mod contingencies;
 mod day;
+mod dropped;
 mod origins;
 mod outages;
 mod profiles;
@@ -36,7 +37,7 @@ use units::{Reading, Unit};
 
 pub(crate) const CASE: &str = "transmission.m";
 const INTERFACES: &str = "interfaces.csv";
-const PROFILES: &str = "profiles.csv";
+pub(crate) const PROFILES: &str = "profiles.csv";
 pub(crate) const OUTAGES: &str = "outages.csv";
 const LOADS: &str = "loads.csv";
 const UNITS: &str = "units.csv";
@@ -61,6 +62,7 @@ pub(crate) const LISTS: [(&str, &str); 4] = [
     (CONTINGENCIES, "a contingency"),
 ];
 
+#[derive(Clone)]
 pub struct Inputs {
     pub grid: Arc<Transmission>,
     catalogue: Arc<Catalogue>,

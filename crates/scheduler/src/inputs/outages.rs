@@ -9,6 +9,7 @@ use jiff::Timestamp;
 use super::OUTAGES;
 use super::rows::{self, Catalogue, Mention, Named};
 
+#[derive(Clone)]
 pub struct Outage {
     pub named: Named,
     during: Range<Timestamp>,

@@ -88,7 +88,11 @@ impl InputReader {
             alarms.push(Alarm::notice("unenrolled", text));
         }
         if let Err(error) = inputs.series(LOAD, self.start, self.periods) {
-            let text = format!("{error}, so this cycle can't be scheduled yet");
+            let unless = match inputs.forecast.iter().any(|it| it.start >= self.start) {
+                true => ", unless the forecasts before it have the other rows",
+                false => "",
+            };
+            let text = format!("{error}, so this cycle can't be scheduled yet{unless}");
             alarms.push(Alarm::notice("forecast", text));
         }
         alarms

@@ -17,6 +17,7 @@ const PARTS: [(&str, Part); 3] = [
 pub struct Catalogue([(Part, Elements); 3]);
 
 /// An element, as a list calls it.
+#[derive(Clone)]
 pub struct Named {
     pub part: Part,
     reference: Reference,

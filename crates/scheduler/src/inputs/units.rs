@@ -20,6 +20,7 @@ const METER_MARGIN_MW: f64 = 50.0;
 /// An idle plant draws less than this share of its rating.
 const MOST_OWN_USE: f64 = 0.1;
 
+#[derive(Clone)]
 pub struct Unit {
     pub named: Named,
     /// Of its least output, and of its most.
@@ -28,6 +29,7 @@ pub struct Unit {
     pub response: f64,
 }
 
+#[derive(Clone)]
 pub struct Reading {
     pub named: Named,
     pub time: Timestamp,

@@ -11,6 +11,7 @@ use summary::Part;
 
 use super::{FORMAT, GATE, Gate, INPUTS, LAST, LAST_INPUTS, SAVED_INPUTS, SUMMARIES};
 use crate::earlier::last_published;
+use crate::inputs::{Inputs, PROFILES};
 use crate::solver::digest;
 
 const AREAS_AT_ONCE: usize = 16;
@@ -47,8 +48,16 @@ pub async fn save(client: &Client, cycle: Option<u64>, folder: &Path) -> Result<
             write(&folder.join(SUMMARIES).join(digest.to_string()), &bytes)?;
         }
     }
+    // Inputs that this release can't read are still saved, so that they can be mended.
+    let forecast = match Inputs::of(client.fetch_inputs(&inputs).await?) {
+        Ok(read) => (read.completed_forecast(client, &inputs, &ended.cycle)).await?,
+        Err(_) => None,
+    };
     for name in [SAVED_INPUTS, INPUTS] {
         save_inputs(client, &inputs, &folder.join(name)).await?;
+        if let Some(bytes) = &forecast {
+            write(&folder.join(name).join(PROFILES), bytes)?;
+        }
     }
     let last = last_published(client, &ended.cycle).await?;
     if let Some((number, published)) = &last
