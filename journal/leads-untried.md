@@ -11,7 +11,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
 | Payments | Corrections at different copies may be misordered if a machine on a wrong clock reboots before it learns the time | Reading |
 | Gateway | A master's cut of up to 35 s goes unbooked if one connects again first. A wiped area forgets its master if the registry was restored from before that | Reading |
-| Restores | After an override, a running area may keep its outputs on a lost switch. An area that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
+| Restores | An area that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
 | Deliveries | With wrong clocks and `trial = true`, a load left two ties disputed | Seen once |
 | Networks | [Four suspicions](leads-networks.md) are unfixed | Reading |
 | | While a refused case lies in the folder, an ordinary outage list may wait for it | Reading |

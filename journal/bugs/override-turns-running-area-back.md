@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** That of [restored-area-resumes-on-old-tie](restored-area-resumes-on-old-tie.md).
 - **Fix:** The same. A running area holds if the doubt comes with any change of its ties, or once the neighbour is found silent.
 - **Cost:** After an override, an area whose neighbour is down has no outputs, even if no switch was lost.
-- **Test:** `tests/bugs/saved/override-turns-running-area-back.py`, which failed without the fix.
+- **Test:** `tests/bugs/saved/override-turns-running-area-back.py`, also with `--unheard`. Both failed without the fix.

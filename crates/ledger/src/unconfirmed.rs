@@ -14,6 +14,7 @@ use crate::record::Step;
 use crate::{AreaView, EventKind, Ledger, Outcome, Reply, Standing};
 
 const UNCONFIRMED: &str = "the registry may have lost a switch of tie";
+const TO_CONFIRM: &str = "since the registry went back, it has yet to confirm tie";
 /// More switches than a lost history can have had, so that no area meets a revision twice.
 const REVISIONS_SKIPPED: u64 = 1 << 20;
 /// No tie has this name. It stands for those whose adding was lost too.
@@ -143,11 +144,15 @@ impl Ledger {
         })
     }
 
-    /// Those, and the ones that it will have once it has confirmed its ties.
+    /// Those, each tie that it has yet to confirm, and the doubts that it will then have.
     pub(crate) fn tie_findings(&self, area: &str) -> impl Iterator<Item = String> {
-        self.ties_of(area).filter_map(move |(id, tie)| {
+        self.ties_of(area).flat_map(move |(id, tie)| {
             let dispute = tie.disputed.then(|| tie.dispute(id));
-            dispute.or_else(|| self.unconfirmed_by_neighbour(area, id))
+            let doubt = dispute.or_else(|| self.unconfirmed_by_neighbour(area, id));
+            let own = (self.v7.unconfirmed_ties.get(id)).filter(|it| it.awaited.contains(area));
+            doubt
+                .into_iter()
+                .chain(own.map(|_| format!("{TO_CONFIRM} {id}")))
         })
     }
 }
@@ -157,6 +162,10 @@ impl AreaView {
     pub fn dispute(&self) -> Option<String> {
         let disputed = self.ties.iter().find(|it| it.1.disputed);
         (self.wait_for_neighbour().cloned()).or(disputed.map(|(id, tie)| tie.dispute(id)))
+    }
+
+    pub fn has_tie_to_confirm(&self) -> bool {
+        (self.status.findings.iter()).any(|it| it.starts_with(TO_CONFIRM))
     }
 
     /// The finding that a neighbour has yet to confirm a tie.

@@ -131,6 +131,7 @@ impl<S: Site> Agent<'_, S> {
                 let cause = "another process has started for this area";
                 return Err(Rule::Incarnation.refuse(cause).into());
             }
+            self.site.note_unconfirmed(seen.has_tie_to_confirm());
             self.site.note_unheeded(Unheeded::of(&seen));
             let mut setting = Setting::of(&seen);
             let ties = (seen.ties_revision, seen.ties.clone());

@@ -228,6 +228,9 @@ pub trait Site: Send + Sync {
     /// From each view too, and before it.
     fn note_unheeded(&self, _ties: BTreeMap<String, Unheeded>) {}
 
+    /// Likewise, whether the registry waits for this area to confirm a tie.
+    fn note_unconfirmed(&self, _is_awaited: bool) {}
+
     /// Whether the registry has a second copy waiting.
     fn note_twin(&self, _is_waiting: bool) {}
 

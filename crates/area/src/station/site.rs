@@ -265,6 +265,10 @@ impl Site for Arc<Station> {
         self.post.send(Event::Unheeded(ties));
     }
 
+    fn note_unconfirmed(&self, is_awaited: bool) {
+        self.post.send(Event::Unconfirmed(is_awaited));
+    }
+
     fn note_twin(&self, is_waiting: bool) {
         let text = "A second copy of it is running, and nothing keeps that up to date";
         self.warn(

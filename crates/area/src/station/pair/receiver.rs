@@ -183,8 +183,8 @@ impl Station {
         let held = deliveries.into_iter().filter(|it| is_witnessed(&it.0));
         Ok(Receipt {
             is_in_touch: pair.has_answer_within(ALARM_AFTER),
-            other_file: other_file
-                .or(has_switches.then_some(TIE_SWITCHES))
+            other_file: (has_switches.then_some(TIE_SWITCHES))
+                .or(other_file)
                 .map(Into::into),
             held: held.collect(),
         })

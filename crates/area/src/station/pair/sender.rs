@@ -13,8 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Pair;
 use super::messages::{Item, Lot, RECORD, Receipt, Request, Role, Update};
-use crate::station::inputs::AGEING;
-use crate::station::inputs::METER;
+use crate::station::inputs::{AGEING, METER, TIE_SWITCHES};
 use crate::station::meter_files::Ages;
 use crate::station::record::Entry;
 use crate::station::state::{Event, State, TICK};
@@ -219,6 +218,9 @@ impl Station {
         let receipt: Receipt = pair.other.call(Request::Update(update)).await?;
         pair.is_other_cut_off.store(!receipt.is_in_touch, Relaxed);
         self.post.send(Event::Received(Some(receipt.held)));
+        if receipt.other_file.as_deref() != Some(TIE_SWITCHES) {
+            self.post.send(Event::NoOtherSwitches);
+        }
         let mut ahead = lock(&pair.ahead);
         let since = ahead.take().map_or_else(Instant::now, |it| it.0);
         *ahead = receipt.other_file.map(|it| (since, it));

@@ -110,6 +110,13 @@ impl State {
         if arrival.is_some_and(|it| it.way != inbox::Way::Imposed) {
             kept.extend(inputs.switches.iter().filter(|it| !is_known(it)).cloned());
         }
+        // With no record, as after a restore of the registry, that may have lost the ones that it once saved.
+        if self.record.writer == 0 && self.role.may_lack_switches {
+            let is_news = |it: &&Switch| kept.iter().all(|known| known.tie != it.tie);
+            kept.extend(Vec::from_iter(
+                inputs.receipts.iter().filter(is_news).cloned(),
+            ));
+        }
         kept.drain(..kept.len().saturating_sub(MOST_SWITCHES));
         self.set_own_switches(kept);
     }
@@ -126,6 +133,7 @@ impl State {
                 let outlasts = |others| !switch.is_overtaken(others, area, tie);
                 !tie.has_report(area, &switch.feeder, Some(switch.at))
                     && outlasts(&own[*place..])
+                    && (!switch.is_receipt || outlasts(&inputs.receipts))
                     && (inputs.switches.contains(switch)
                         || outlasts(&inputs.switches) && !tie.may_have_forgotten(area, switch.at))
             })

@@ -32,6 +32,10 @@ pub enum Event {
     /// The registry's newest word, whatever the agent is at work on.
     Viewed(Box<Setting>),
     Unheeded(BTreeMap<String, Unheeded>),
+    /// Whether the registry waits for this area to confirm a tie.
+    Unconfirmed(bool),
+    /// The standby has none that the registry lacks.
+    NoOtherSwitches,
     /// Another copy is active, for this cause.
     StandBy(String),
     /// That copy has made these entries.

@@ -6,6 +6,7 @@
 
 mod backlog;
 mod booking;
+mod confirming;
 mod course;
 mod dating;
 mod desk;
@@ -152,7 +153,7 @@ impl State {
             heard: None,
             viewed: None,
             unheeded: None,
-            role: role::Role::new(start.is_paired, !start.is_behind, now.steady),
+            role: role::Role::new(start.is_paired, !start.is_behind, &start.record, now.steady),
             saving: Saving::default(),
             timing: time::Timing::default(),
             booking: booking::Booking::new(now.steady, are_files_known, is_followed),
@@ -278,6 +279,8 @@ impl State {
             Event::TookOver(orders) => self.take_over(orders),
             Event::Active(incarnation, asked) => self.confirm(incarnation, asked),
             Event::Viewed(setting) => self.take_view(*setting),
+            Event::Unconfirmed(is_awaited) => self.take_unconfirmed(is_awaited),
+            Event::NoOtherSwitches => self.take_all_switches(),
             Event::Unheeded(ties) => self.unheeded = Some(ties),
             Event::Time(answers) => self.take_time(&answers),
             Event::Failed(checked) => self.failed = Some(*checked),

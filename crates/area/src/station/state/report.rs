@@ -115,7 +115,8 @@ impl State {
             .unused
             .iter()
             .map(|(file, cause)| (*file, cause.clone()));
-        let unused = unused.chain(self.switching.refusal().map(|it| (TIE_SWITCHES, it)));
+        let of_ties = self.switching.refusal().or(self.wait_for_other_copy());
+        let unused = unused.chain(of_ties.map(|it| (TIE_SWITCHES, it)));
         let inherited = self.record.refusals.iter();
         let inherited = inherited.filter(|(file, it)| !self.dating.outdates(file, it.1));
         let unused = unused.chain(inherited.map(|(file, it)| (&**file, it.0.clone())));

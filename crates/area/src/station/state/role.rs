@@ -30,12 +30,18 @@ pub struct Role {
     pub resume_at: Option<Duration>,
     /// Until then: the forecast that the last active copy left in the record, and those that it has had since.
     pub forecasts: Vec<Digest>,
+    /// Whether the other copy may have had switches of which this one knows nothing.
+    pub may_lack_switches: bool,
+    /// Whether the registry may have lost those, too.
+    pub withholds: bool,
 }
 
 impl Role {
     /// A copy of a record must not write under its original's incarnation.
-    pub fn new(is_paired: bool, is_original: bool, now: Duration) -> Self {
+    pub fn new(is_paired: bool, is_original: bool, record: &Record, now: Duration) -> Self {
+        let has_run = is_original && !record.is_foreign && record.writer > 0;
         Self {
+            may_lack_switches: is_paired && !has_run,
             is_paired,
             resume_at: is_original.then_some(now + OUT_OF_TOUCH),
             ..Self::default()
@@ -57,6 +63,7 @@ impl State {
         };
         failures.any(Option::is_some)
             || self.has_missed_input()
+            || self.role.withholds
             || self.revision.refused.keys().any(is_lost)
     }
 
@@ -77,6 +84,7 @@ impl State {
     pub(super) fn mirror(&mut self, entries: Vec<Entry>) {
         if self.is_waiting() {
             self.role.was_mirrored = true;
+            self.take_all_switches();
             // Its own config may have a new tie before the other's does.
             let mut added = self.record.added_ties.clone();
             added.retain(|tie| self.config.ties.iter().any(|it| it.tie == *tie));

@@ -239,6 +239,7 @@ impl State {
         // It confirms its ties with a summary or a result, so it must be able to make those.
         let is_disputed = setting.ties.values().any(|it| it.disputed);
         let dispute = setting.dispute.clone().filter(|_| is_disputed);
+        let dispute = dispute.or(self.wait_for_other_copy());
         (dispute.or_else(|| self.contradiction(setting))).map_or(Ok(()), Err)
     }
 }
