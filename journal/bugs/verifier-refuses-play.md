@@ -8,4 +8,5 @@ State: fixed. Rank 3.
 - **Fix:** The first 0.5 kVA of the play counts twice. This is a margin, and no proof that the two always agree.
   Taking the verifier's gains star by star didn't help. A margin of 25% did, but makes large tolerances a fifth larger.
 - **Cost:** Up to 0.5 kVA more tolerance in an area with a regulator.
-- **Test:** None in the repository. The reviewer's area was summarised and verified again by hand, and was not kept. With the fix taken out, the verifier still confirmed all of 677 small random areas with regulators, at load errors of 25 and 60%.
+- **Test:** `a_small_play_leaves_the_verifier_room_to_bound_it_a_quarter_higher` tests the margin, since the reviewer's area was not kept and we found no other.
+  With the fix taken out, the verifier refused none of about 5,500 small random areas for this. Its first bound was up to 6% above the prover's, but in 1,839 areas its sharpest never was.

@@ -1,5 +1,8 @@
 //! Hands a stored proof to the verifier, as dispatches in plain numbers.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
 use grid::{Complex, widen};
 use num_complex::Complex32;
 use rayon::prelude::*;
@@ -16,6 +19,7 @@ const FLOW_ERROR_MVA: f64 = 1e-5;
 const LOOSEST_PLAY: f64 = 3.0;
 
 /// Confirms some periods, with the links. Each may have the `most_chosen` tolerance, besides that for its dead bands.
+/// Where that is far above the verifier's bound, it must be what the fast prover declares. No safety rests on this.
 pub fn confirm(
     record: &Record,
     periods: &[usize],
@@ -36,15 +40,26 @@ pub fn confirm(
     })?;
     let claim = claim(record);
     let verifier = Verifier::new(&claim)?.within(budget);
+    let loose = Mutex::new(BTreeSet::new());
     each(periods, |period| {
         let play = verifier.period(period, &cells(record, period, &record.sheet(period)?))?;
         let claimed = record.summary.periods[period].tolerance_mva;
         if claimed.is_some_and(|it| it > most_chosen + LOOSEST_PLAY * play) {
-            return Err(Rejected::period(period, TOO_TOLERANT));
+            loose.lock().expect("no holder panics").insert(period);
         }
         advance();
         Ok(())
-    })
+    })?;
+    let mut loose = loose.into_inner().expect("no holder panics");
+    if !loose.is_empty()
+        && let Some(doubted) = super::quick::doubted(record, &|| ())
+    {
+        loose.retain(|it| doubted.contains(it));
+    }
+    match loose.first() {
+        Some(&period) => Err(Rejected::period(period, TOO_TOLERANT)),
+        None => Ok(()),
+    }
 }
 
 /// Gives the earliest refusal, however the threads run.

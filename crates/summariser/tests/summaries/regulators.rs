@@ -4,7 +4,7 @@ use grid::testing::{RegulatedArea, newton};
 use grid::{Area, AreaFiles, Complex, Conditions, Day};
 
 use crate::judge::{extremes, full, slice};
-use crate::stored::{check, check_both};
+use crate::stored::{check, check_both, naming};
 
 fn day_of(files: &AreaFiles) -> Day {
     let area = Area::parse(files).unwrap();
@@ -146,4 +146,68 @@ fn taps_that_run_out_whatever_the_devices_do_leave_a_set() {
             }
         }
     }
+}
+
+/// Each bus after the first has its parent, its branch's r and x, its load, and its capacitor.
+fn regulated_tree(tree: &[(u8, [f64; 5])], branch: u8, plant: &str, error: f64) -> Day {
+    let (mut buses, mut branches) = (String::new(), String::new());
+    for (bus, (parent, [r, x, p, q, b])) in (2..).zip(tree) {
+        buses += &format!("{bus} 1 {p} {q} 0 {b} 1 1 0 20 1 1.1 0.9;");
+        branches += &format!("{parent} {bus} {r} {x} 0 9 0 0 0 0 1 -360 360;");
+    }
+    let mut files = crate::feeder::files(&[plant]);
+    files.profiles = "time,load,sun\n2027-06-01T12:00:00Z,1,1\n".into();
+    files.network = format!(
+        "mpc.version = '2'; mpc.baseMVA = 10; mpc.gen = [1 0 0 99 -99 1.02 10 1 99 -99];
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; {buses}]; mpc.branch = [{branches}];"
+    )
+    .into();
+    let stated = format!(
+        "forecast_error = {{ load = {error}, solar = 0 }}
+regulators = [{{ branch = {branch}, voltage_pu = [1, 1.02], ratio = [0.85, 1.15], step = 0.005 }}]"
+    );
+    files.settings.extend(stated.bytes());
+    day_of(&files)
+}
+
+/// The set is thin, so the free nudge has nothing to spare.
+#[test]
+fn a_small_play_leaves_the_verifier_room_to_bound_it_a_quarter_higher() {
+    let day = regulated_tree(
+        &[
+            (1, [0.035, 0.035, 0.05, 0.001, 0.061]),
+            (2, [0.03, 0.018, -0.019, 0.023, 0.0]),
+        ],
+        2,
+        "roofs,2,solar,0.218,0,,,,,sun,",
+        0.1,
+    );
+    let (mut summary, evidence) = full(&day).unwrap().into_parts();
+    let mut confirms = |share: f64| {
+        *summary.periods[0].tolerance_mva.as_mut().unwrap() *= share;
+        check(&day, summary.clone(), naming(&evidence, &summary)).is_ok()
+    };
+    assert!(confirms(0.8) && !confirms(0.5));
+}
+
+#[test]
+fn a_play_that_the_verifier_bounds_far_lower_is_no_reason_to_refuse() {
+    let day = regulated_tree(
+        &[
+            (1, [0.013, 0.142, 0.142, 0.029, 0.0]),
+            (1, [0.064, 0.063, -0.345, -0.194, 0.279]),
+            (3, [0.063, 0.111, 0.797, -0.353, 0.0]),
+            (4, [0.071, 0.128, 1.19, 0.225, 0.0]),
+            (5, [0.054, 0.11, 0.658, 0.582, 0.0]),
+        ],
+        3,
+        "roofs,2,solar,1.512,0,,,,,sun,",
+        0.6,
+    );
+    let (mut summary, evidence) = full(&day).unwrap().into_parts();
+    check_both(&day, summary.clone(), evidence.clone()).unwrap();
+    *summary.periods[0].tolerance_mva.as_mut().unwrap() *= 1.1;
+    let evidence = naming(&evidence, &summary);
+    let refusal = check_both(&day, summary, evidence).unwrap_err();
+    assert!(refusal.to_string().contains("too large"), "{refusal}");
 }

@@ -38,7 +38,7 @@ pub fn check_both(day: &Day, summary: Summary, evidence: Evidence) -> Result<Cer
 }
 
 /// The evidence as a release that published this summary would have stored it.
-fn naming(evidence: &Evidence, summary: &Summary) -> Evidence {
+pub fn naming(evidence: &Evidence, summary: &Summary) -> Evidence {
     let mut bytes = evidence.to_bytes().unwrap();
     let at = (bytes.windows(32).position(|it| it == evidence.digest().0)).unwrap();
     bytes[at..at + 32].copy_from_slice(&Digest::of(&summary.encode()).0);
