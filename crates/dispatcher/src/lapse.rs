@@ -22,6 +22,8 @@ pub struct ErrorLeft {
     bus: usize,
     /// The centre and the radius of the disc that was proved.
     disc: (Complex, f64),
+    /// Its part that [goes one way](Period::one_way_q).
+    one_way_q: f64,
     shortfall: f64,
 }
 
@@ -37,6 +39,7 @@ impl Change {
             for &ErrorLeft {
                 bus,
                 disc,
+                one_way_q,
                 shortfall,
             } in all
             {
@@ -45,6 +48,9 @@ impl Change {
                     && (takes_old || disc.0.norm() + disc.1 < centre.norm() + *radius)
                 {
                     (*centre, *radius) = disc;
+                    if let Some(own) = figures.one_way_q.get_mut(bus) {
+                        *own = one_way_q;
+                    }
                 }
                 let lists = [&mut figures.shortfall, &mut figures.firm_shortfall];
                 for error in lists.into_iter().filter_map(|it| it.get_mut(bus)) {
@@ -95,7 +101,7 @@ fn has_same_limits(one: &Day, other: &Day) -> bool {
 
 fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Change {
     let [before, after] = [then, now].map(|it| {
-        let doubts = (&it.uncertainty, &it.shortfall, &it.responses);
+        let doubts = (&it.uncertainty, &it.one_way_q, &it.shortfall, &it.responses);
         (&it.fixed, &it.p_min, &it.p_max, doubts)
     });
     let [reactive_then, reactive_now] = [proved, day].map(|day| {
@@ -121,12 +127,15 @@ fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Chang
     }
     let mut left = Vec::new();
     for (bus, (swing, lost)) in swings.into_iter().zip(losses).enumerate() {
-        let [radius, shortfall] =
-            [&then.uncertainty, &then.shortfall].map(|it| it.get(bus).copied().unwrap_or(0.0));
+        let [radius, one_way_q, shortfall] = [&then.uncertainty, &then.one_way_q, &then.shortfall]
+            .map(|it| it.get(bus).copied().unwrap_or(0.0));
         let Complex { re, im } = now.fixed[bus] - then.fixed[bus];
         let lack = (-re).clamp(0.0, shortfall);
         let moved = (re + lack).hypot(im);
-        if moved > radius - swing + ROUNDED * then.fixed[bus].norm() {
+        // A proof of last resort has no room for that part in any other direction.
+        let along_curves = im.clamp(one_way_q.min(0.0), one_way_q.max(0.0));
+        let aside = (re + lack).hypot(im - along_curves);
+        if aside > (radius - swing - one_way_q.abs()).max(0.0) + ROUNDED * then.fixed[bus].norm() {
             is_foreseen = false;
         } else if moved + lack + lost > 0.0 {
             // The same shortfall can't cover both a plant's loss and a load's rise.
@@ -136,13 +145,14 @@ fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Chang
                 .map_or(shortfall, |it| it.max(shortfall))
                 - lack
                 - lost;
-            let disc = match spare < 0.0 {
-                true => (now.fixed[bus], (radius - moved + spare).max(swing)),
-                false => (then.fixed[bus] - lack, radius),
+            let (disc, one_way_q) = match spare < 0.0 {
+                true => ((now.fixed[bus], (radius - moved + spare).max(swing)), 0.0),
+                false => ((then.fixed[bus] - lack, radius), one_way_q),
             };
             left.push(ErrorLeft {
                 bus,
                 disc,
+                one_way_q,
                 shortfall: spare.max(0.0),
             });
         }
@@ -151,4 +161,32 @@ fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Chang
         true => Change::Foreseen(left),
         false => Change::Unforeseen(left),
     }
+}
+
+#[test]
+fn room_that_a_curve_takes_one_way_foresees_no_other_change() {
+    let day = |sun: f64| {
+        let files = grid::AreaFiles {
+            settings: "id = 'a'\noperator = 'op'\nnetwork = 'network.m'
+forecast_error = { load = 0, solar = 0.2 }"
+                .into(),
+            network: "mpc.version = '2'; mpc.baseMVA = 10; mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 20 1 1.1 0.9];
+mpc.branch = [1 2 0.01 0.06 0 3 0 0 0 0 1 -360 360];"
+                .into(),
+            devices: Some(
+                "id,bus,kind,p_mw,profile,q_of_p\nroofs,2,load,-2.5,sun,-2:1.2 -1.6:0\n".into(),
+            ),
+            profiles: format!("time,load,sun\n2027-06-01T12:00:00Z,1,{sun}\n").into(),
+        };
+        let area = grid::Area::parse(&files).unwrap();
+        let conditions = grid::Conditions::new(area.forecast.start, 1);
+        area.day(&conditions).unwrap()
+    };
+    let is_foreseen = |sun| {
+        let [then, now] = [0.8, sun].map(day);
+        let found = change((&then, &then.period(0)), (&now, &now.period(0)));
+        matches!(found, Change::Foreseen(_))
+    };
+    assert_eq!([0.65, 0.75, 0.85].map(is_foreseen), [true, true, false]);
 }

@@ -120,10 +120,10 @@ impl Curve {
         })
     }
 
-    /// How far Q may move, if P goes from `p` to anywhere in a range.
-    pub(crate) fn swing(&self, p: f64, range: [f64; 2]) -> f64 {
+    /// How far Q may fall and rise, if P goes from `p` to anywhere in a range.
+    pub(crate) fn swing(&self, p: f64, range: [f64; 2]) -> [f64; 2] {
         let ([low, high], q) = (self.span(range, 0.0), self.at(p));
-        (high - q).max(q - low)
+        [q - low, high - q]
     }
 
     /// At least how far it strays from the straight line between two of its P.

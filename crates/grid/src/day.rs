@@ -119,8 +119,8 @@ impl Load {
         )
     }
 
-    /// How far its curve may move its Q, as forecast error moves its P.
-    fn swing(&self, profiles: &[f64], error: ForecastError) -> Option<f64> {
+    /// How far its curve may lower and raise its Q, as forecast error moves its P.
+    fn swing(&self, profiles: &[f64], error: ForecastError) -> Option<[f64; 2]> {
         let (curve, given) = (self.curve.as_ref()?, self.injection(profiles));
         let off = error.load * given.norm_sqr().sqrt();
         let lack = f64::from(self.may_fall_short) * error.solar * given.re.max(0.0);
@@ -138,6 +138,9 @@ pub struct Period {
     /// For each bus, the radius of the disc within which its loads' error, and what curves make of any error, may move its injection.
     /// It has what regulators add too, and is empty if there is none of these.
     pub uncertainty: Vec<f64>,
+    /// For each bus, the part of that radius by which curves can only raise its Q, or only lower it if this is negative.
+    /// It may be empty, and a proof may ignore it.
+    pub one_way_q: Vec<f64>,
     /// For each bus, the most by which its plants may give less than they are asked. Empty if none may.
     pub shortfall: Vec<f64>,
     /// The part of that which is left if no device is asked for more than its `firm_cap`.
@@ -334,6 +337,10 @@ impl Day {
             own.uncertainty.resize(buses, 0.0);
             own.uncertainty[bus] += swing;
         }
+        for (bus, [down, up]) in self.curve_swings(period) {
+            own.one_way_q.resize(buses, 0.0);
+            own.one_way_q[bus] += up - down;
+        }
         if error.solar == 0.0 || self.is_held_firm && lacks.is_empty() {
             return own;
         }
@@ -357,20 +364,30 @@ impl Day {
 
     /// Buses, each with how far a dead band may move its injection, or forecast error the Q of a device with a curve.
     pub(crate) fn swings(&self, period: usize) -> Vec<(usize, f64)> {
-        let (profiles, error) = (&self.profiles[period][..], self.forecast_error);
         let regulated = self.network.regulated_powers().map(|it| (it.0, it.2));
-        let regulated = regulated.chain(self.scaled_errors(period));
+        let curved = self.curve_swings(period).into_iter();
+        let curved = curved.map(|(bus, [down, up])| (bus, up.max(down)));
+        (regulated.chain(self.scaled_errors(period)).chain(curved)).collect()
+    }
+
+    /// The bus of each device with a curve, and how far forecast error may lower and raise its Q.
+    fn curve_swings(&self, period: usize) -> Vec<(usize, [f64; 2])> {
+        let (profiles, error) = (&self.profiles[period][..], self.forecast_error);
         if !self.has_curves || error == ForecastError::default() {
-            return regulated.collect();
+            return Vec::new();
         }
         let fixed = (self.loads.iter()).filter_map(|it| Some((it.bus, it.swing(profiles, error)?)));
-        let plants = self
+        let flexible = self
             .devices
             .iter()
             .enumerate()
-            .filter(|it| it.1.kind.is_weather() && it.1.curve.is_some());
-        let flexible = plants.map(|(index, plant)| (plant.bus, self.curve_swing(period, index)));
-        regulated.chain(fixed).chain(flexible).collect()
+            .filter_map(|(index, plant)| {
+                let curve = plant.curve.as_ref().filter(|_| plant.kind.is_weather())?;
+                // It can only fall short, which lowers its Q only where its curve rises.
+                let swing = self.curve_swing(period, index);
+                Some((plant.bus, [f64::from(curve.rises()) * swing, swing]))
+            });
+        fixed.chain(flexible).collect()
     }
 
     /// How far a flexible plant's curve may move its Q, as it falls short.

@@ -134,7 +134,6 @@ fn limits_hold_while_a_cloud_moves_a_plant_along_its_curve() {
 
 /// The same plant with twice the slope. A cloud relieves its cable.
 #[test]
-#[should_panic = "steep-curve-refused-under-error"]
 fn a_steep_curve_that_is_safe_under_any_cloud_is_not_refused() {
     let files = feeder::files(&["shed,3,battery,0.1,4,,5000,0.5,0.95,,"]);
     let row = "roofs,4,load,-2,,,,,,,,-2:1.2 -1.6:0";
@@ -148,7 +147,64 @@ fn a_steep_curve_that_is_safe_under_any_cloud_is_not_refused() {
             assert!(flow.is_within_limits(&day.network));
         }
     }
-    full(&day).expect("steep-curve-refused-under-error");
+    let (summary, evidence) = full(&day).unwrap().into_parts();
+    check_both(&day, summary, evidence).unwrap();
+}
+
+/// Each plant's Q could overload its cable if it moved along the flow. The battery can take the cable or a voltage to its limit.
+/// Judges each set by Newton's method. Counts those, and the areas that are refused though some dispatch is safe under any cloud.
+fn judge_steep_curves() -> (usize, usize) {
+    let (mut proved, mut refused) = (0, 0);
+    for seed in 0..24 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mvar = random.random_range(1.0..1.4) * [-1.0, 1.0][seed as usize % 2];
+        let (row, mw) = match seed % 3 {
+            0 => (format!("roofs,4,solar,2,,,,,,,,1.6:0 2:{mvar}"), 1.0),
+            _ => (format!("roofs,4,load,-2,,,,,,,,-2:{} -1.6:0", -mvar), 0.1),
+        };
+        let files = feeder::files(&[&format!("shed,3,battery,{mw},6,,5000,0.5,0.95,,")]);
+        let load = random.random_range(0.0..0.02);
+        let error = format!("forecast_error = {{ load = {load}, solar = 0.2 }}");
+        let day = day_of(&with_curves(files, &[row], &error), 1);
+        let power = |mw: f64| Complex::new(mw, mvar * (mw - 1.6).max(0.0) / 0.4);
+        let is_safe = |outputs: &[Complex], voltage| {
+            let asked = outputs.get(1).map_or(2.0, |it| it.re * 10.0);
+            [1.6, 1.8, 2.0].into_iter().all(|sun| {
+                let mut injections = day.injections(&day.period(0), outputs);
+                injections[3] += (power(asked.min(sun)) - power(asked)) / 10.0;
+                newton(&day.network, &injections, voltage)
+                    .is_some_and(|it| it.is_within_limits(&day.network))
+            })
+        };
+        let Ok(certified) = full(&day) else {
+            let mut outputs = day.period(0).plan;
+            refused += usize::from((-20..=20).any(|q| {
+                outputs[0].im = f64::from(q) / 100.0;
+                day.band.iter().all(|&it| is_safe(&outputs, it))
+            }));
+            continue;
+        };
+        proved += 1;
+        for voltage in day.band {
+            for (.., outputs) in extremes(&day, &certified, voltage) {
+                assert!(is_safe(&outputs, voltage), "seed {seed}");
+            }
+        }
+        let (summary, evidence) = certified.into_parts();
+        check_both(&day, summary, evidence).unwrap();
+    }
+    (proved, refused)
+}
+
+#[test]
+fn limits_hold_under_any_cloud_whichever_way_a_steep_curve_goes() {
+    assert!(judge_steep_curves().0 > 12, "most must have a set to judge");
+}
+
+#[test]
+#[should_panic = "steep-curve-refused-under-error"]
+fn no_steep_curve_is_refused_beside_a_large_battery() {
+    assert_eq!(judge_steep_curves().1, 0, "steep-curve-refused-under-error");
 }
 
 fn bent_at_1_mw(mw: f64) -> Day {

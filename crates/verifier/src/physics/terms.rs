@@ -111,8 +111,23 @@ impl Blends<'_> {
     /// Of the loads, and of the plants. One region round a disc plus a segment would be looser than both.
     ///
     /// What a plant may lack is convex in what it is asked, so a blend lacks at most the blend of these.
+    /// The last resort takes the Q that curves move only one way out of each disc, as a segment.
     pub fn error_terms(&self, k: usize) -> [Term; 2] {
-        self.doubts(&self.period.uncertainty, &self.shortfall(k))
+        let (radii, one_way) = (&self.period.uncertainty, &self.period.one_way_q);
+        if one_way.is_empty() || !self.skeleton.is_last_resort {
+            return self.doubts(radii, &self.shortfall(k));
+        }
+        let rest = |(&radius, q): (&f64, &f64)| max((Interval::of(radius) - q.abs()).high, 0.0);
+        let radii = Vec::from_iter(radii.iter().zip(one_way).map(rest));
+        let [mut loads, plants] = self.doubts(&radii, &self.shortfall(k));
+        for (bus, &q) in one_way.iter().enumerate().filter(|it| *it.1 != 0.0) {
+            // A flow is the conjugate of a power.
+            let lengths = Interval::new(min(q, 0.0), max(q, 0.0));
+            let moved = Region::segment(Disc::of(-Complex::I), lengths);
+            loads.flows[bus] += moved.times(self.network.twists[bus]);
+            loads.is_wide = true;
+        }
+        [loads, plants]
     }
 
     /// The part of the loads' term that comes of the regulators' dead bands.
