@@ -12,5 +12,7 @@ State: open. Rank 3.
   The sweep counts 700 to 920 units of rounding on its longest path, and about half as many on the way to the root. We scaled that allowance, unsoundly, to see what a count of the root's own could buy.
   With none of it, no area declared a tolerance. With 0.4 of it one did, and with half five. So that count would leave cases, and wasn't built. The flow to the root in `f64` remains to be tried.
   With its band, a125 declared 73 kVA in both summaries. Now only the coarse one does, so that is needless too. We did not look for its cause.
+- **Third attempt:** A coarse witness has one dispatch for the whole band, so we [traced each thin period again](../alternatives/coarse-follows-the-band.patch) with one for each end. That changed no nudge in a125's four periods.
+  With an even centre too, two fell from 3.2 kVA to the free 0.8, one stayed at 3.2, and the first stayed at 74, with a set 10.9 MVA long. It proves every thin period twice and leaves the case with no band, so it wasn't kept.
 - **Cost:** None. The declared tolerance is true.
 - **Test:** `tests/bugs/certify/needless-tolerance.py`, an expected failure.
