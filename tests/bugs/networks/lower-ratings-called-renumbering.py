@@ -2,6 +2,7 @@
 
 Two stations hang on like transformers, rated 100 and 90 MVA. The summer case lowers every rating by a tenth, and
 changes nothing else. In `--control` it lowers them by 11%. With `--only-twins` it lowers just those two.
+With `--new-load` one station's load changes too.
 """
 
 import sys
@@ -11,7 +12,8 @@ from harness.grids import Exchange, branch, bus, case, generator
 
 
 def grid(share):
-    buses = [bus(1, kind=3), bus(2, 50), bus(3, 100), bus(4, 10)]
+    load = 50 * share if "--new-load" in sys.argv else 50
+    buses = [bus(1, kind=3), bus(2, load), bus(3, 100), bus(4, 10)]
     branches = [branch(1, 2, 0.05, 100 * share), branch(1, 3, 0.05, 90 * share)]
     branches.append(branch(1, 4, 0.01, 400 if "--only-twins" in sys.argv else 400 * share))
     return case(buses, [generator(1, 300, 100), generator(3, 50, 50)], branches, [20, 80])

@@ -22,9 +22,6 @@ const COUPLER: f32 = 1e-3;
 /// Voltages within this ratio are one level, as 380 and 400 kV are.
 const NEXT_LEVEL: f64 = 1.2;
 
-/// Loads show that buses have stayed if they fit so many times better than they do a move.
-const CLEARLY_BETTER: f64 = 3.0;
-
 /// One file's buses.
 pub(crate) struct Buses {
     all: Vec<Bus>,
@@ -343,13 +340,13 @@ impl Matching<'_> {
     }
 
     /// Whether these buses seem to have moved only because a branch took another's old rating. They keep all else
-    /// under their numbers, a move would need a new rating too, and something speaks against it.
+    /// under their numbers, and a move would need both a new rating and new loads.
     fn are_only_rerated(&self, moved: &[usize]) -> bool {
         let (then, now) = (self.then, self.now);
         let like_heir = |&old: &usize| {
             self.heir(old).filter(|&new| {
                 let (bus, heir) = (&then.all[old], &now.all[new]);
-                (&bus.name, bus.figures) == (&heir.name, heir.figures)
+                (&bus.name, bus.figures, bus.load) == (&heir.name, heir.figures, heir.load)
                     && then.branches(bus, true) == now.branches(heir, true)
             })
         };
@@ -361,37 +358,9 @@ impl Matching<'_> {
             let ways = places.iter().flat_map(|&it| &file.all[it].ways);
             ways.map(|it| it.figures[0]).fold(0, u64::wrapping_add)
         };
-        let took_its_load = |&(old, new): &(usize, usize)| {
-            let has_it = |at: usize| now.all[at].load == then.all[old].load;
-            has_it(new) && !self.heir(old).is_some_and(has_it)
-        };
         figures(then, moved) != figures(now, &heirs)
-            && !moves.iter().any(took_its_load)
             && moves.iter().all(|it| heirs.contains(&it.1))
-            && (moves.iter().any(|&it| !self.fits(it)) || self.have_loads_stayed(moved, &heirs))
-    }
-
-    /// Whether a bus would keep its own figures and its neighbours, if it went there.
-    fn fits(&self, (old, new): (usize, usize)) -> bool {
-        let (bus, found) = (&self.then.all[old], &self.now.all[new]);
-        let mut neighbours = bus.ways.iter().filter_map(|it| self.went[it.to]);
-        bus.figures == found.figures && neighbours.all(|to| found.ways.iter().any(|it| it.to == to))
-    }
-
-    /// Whether their shares of their total load have stayed with the numbers.
-    fn have_loads_stayed(&self, moved: &[usize], heirs: &[usize]) -> bool {
-        let (then, now) = (&self.then.all, &self.now.all);
-        let total =
-            |all: &[Bus], places: &[usize]| places.iter().map(|&it| all[it].load.abs()).sum();
-        let totals: [f64; 2] = [total(then, moved), total(now, heirs)];
-        let (mut if_stayed, mut if_moved) = (0.0, 0.0);
-        for (&old, &heir) in moved.iter().zip(heirs) {
-            let went = self.went[old].unwrap_or(heir);
-            let [had, here, there] = [&then[old], &now[heir], &now[went]].map(|it| it.load);
-            if_stayed += (had * totals[1] - here * totals[0]).abs();
-            if_moved += (had * totals[1] - there * totals[0]).abs();
-        }
-        CLEARLY_BETTER * if_stayed < if_moved
+            && (moves.iter()).any(|&(old, new)| then.all[old].load != now.all[new].load)
     }
 }
 

@@ -455,10 +455,7 @@ fn a_branch_may_take_its_twins_old_rating_if_their_buses_can_be_told_apart() {
     };
     for (ratings, [had, has], more, has_stayed) in [
         ([9.0, 8.0], [[1.0, 2.0], [1.0, 2.0]], "", true),
-        ([9.0, 8.0], [[1.0, 2.0], [0.4, 0.9]], "", true),
-        ([11.0, 10.0], [[1.0, 2.0], [1.9, 3.5]], "", true),
-        ([9.0, 8.0], [[1.0; 2]; 2], "mpc.bus(4, 12) = 1.04;", true),
-        ([9.0, 8.0], [[1.0; 2]; 2], "mpc.branch(3, 1) = 5;", true),
+        ([11.0, 10.0], [[1.0, 2.0], [1.0, 2.0]], "", true),
         // The buses have traded numbers, or may have.
         ([9.0, 8.0], [[1.0, 2.0], [2.0, 1.0]], "", false),
         (
@@ -469,6 +466,7 @@ fn a_branch_may_take_its_twins_old_rating_if_their_buses_can_be_told_apart() {
         ),
         ([9.0, 8.0], [[1.0, 2.0], [0.9, 0.4]], "", false),
         ([9.0, 8.0], [[1.0, 2.0], [2.0, 4.0]], "", false),
+        ([9.0, 8.0], [[5.0, 5.1], [5.2, 5.3]], "", false),
         ([9.0, 8.0], [[1.0, 1.1], [0.7, 1.2]], "", false),
         ([9.0, 8.0], [[1.0; 2]; 2], "", false),
         ([9.0, 10.0], [[1.0, 2.0], [1.1, 1.9]], "", false),
