@@ -163,19 +163,18 @@ impl Ledger {
         self.inputs_needed = Needed { version, rises: 0 };
     }
 
-    /// With a third of its time left, a schedule that was refused might get no successor. So it stands, and admits what it lacks.
+    /// With a third of its time left, a schedule that was refused might get no successor. So it stands.
+    /// Any that stands admits what it lacks.
     pub(crate) fn waive_late_inputs(&mut self, particulars: &mut Particulars, now: Timestamp) {
         let closed_at = self.frozen.as_ref().and_then(|it| it.cycle.closed_at);
         let is_late = (closed_at.zip(particulars.deadline)).is_some_and(|(from, until)| {
             until.duration_since(now) < until.duration_since(from) / 3
         });
         let (newest, needed) = (self.inputs.version, &mut self.inputs_needed);
-        if is_late
-            && particulars
-                .inputs
-                .is_some_and(|it| needed.is_overtaken(it, newest))
-        {
-            needed.rises = MAX_REFREEZES;
+        if (particulars.inputs).is_some_and(|it| needed.is_overtaken(it, newest)) {
+            if is_late {
+                needed.rises = MAX_REFREEZES;
+            }
             let alarm = format!("lacks version {newest} of the inputs, which came after its gate");
             particulars.alarms.push(alarm);
         }

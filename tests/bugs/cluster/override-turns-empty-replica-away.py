@@ -11,16 +11,11 @@ from harness import CONTROL, FLEXGATE, Stuck, main, processes, until
 from harness.study import Study
 
 
-class Aged(Study):
-    def launch(self, who):
-        super().launch(who, program=(processes.FLEXGATE,))
-
-
 def check():
     if "OLDER_FLEXGATE" not in os.environ:
         raise Stuck("set OLDER_FLEXGATE to the program of 0e0760a")
     processes.FLEXGATE = os.path.abspath(os.environ["OLDER_FLEXGATE"])
-    x = Aged(areas=0, spare=1)
+    x = Study(areas=0, spare=1)
     x.gate()
     x.stop(1)
     x.configure_replica(4, [1, 2, 3, 4])

@@ -17,14 +17,9 @@ INVALID = 0x80
 COPIES = ["t", "spare"] if "--pair" in sys.argv else ["t"]
 
 
-class Mixed(Room):
-    def launch(self, who):
-        super().launch(who, program=(processes.FLEXGATE,))
-
-
 def check():
     processes.FLEXGATE = last_release()
-    x = Mixed()
+    x = Room()
     for standby in COPIES[1:]:
         x.add_standby("t", standby)
     source = x.source()

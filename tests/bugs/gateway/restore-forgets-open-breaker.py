@@ -14,14 +14,9 @@ from harness.room import BREAKER, Gateway, Room
 INVALID = 0x80
 
 
-class Mixed(Room):
-    def launch(self, who):
-        super().launch(who, program=(processes.FLEXGATE,))
-
-
 def check():
     processes.FLEXGATE = last_release()
-    x = Mixed()
+    x = Room()
     source = x.source()
     x.start("t")
     gateway = Gateway(x, "gateway", "t", "t", source, BREAKER)

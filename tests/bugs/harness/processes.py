@@ -74,10 +74,10 @@ class Processes:
         for who in names:
             self.launch(who)
 
-    def launch(self, who, program=(FLEXGATE,), config="config.toml", **options):
+    def launch(self, who, program=(), config="config.toml", **options):
         with (self.folder(who) / "log").open("a") as log:
             self.running[who] = subprocess.Popen(
-                [*program, self.role(who), "--config", config],
+                [*(program or [FLEXGATE]), self.role(who), "--config", config],
                 cwd=self.folder(who),
                 env=os.environ | self.environment.get(who, {}),
                 stdout=log,

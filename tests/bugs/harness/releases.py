@@ -21,7 +21,7 @@ class Aged(Upkeep):
         processes.FLEXGATE = program
 
     def launch(self, who, program=None):
-        super().launch(who, program=(program or processes.FLEXGATE,))
+        super().launch(who, program=program and [program])
 
     def restart(self, *names):
         self.stop(*names, how=signal.SIGTERM)

@@ -18,11 +18,6 @@ DEVICES = f"{HEADER},{'remark' if CONTROL else 'cos_phi'}\npv,3,solar,7,0,,,,,,,
 DEVICES += "mill,1,wind,0.2,0.2,,,,,,,\nhut,1,load,0.001,0,,,,,,,0.95\n"
 
 
-class Mixed(LiveArea):
-    def launch(self, who):
-        super().launch(who, program=(processes.FLEXGATE,))
-
-
 def check():
     net = pp.create_empty_network()
     pp.create_buses(net, 5, 20.0, min_vm_pu=0.95, max_vm_pu=1.05)
@@ -37,7 +32,7 @@ def check():
     band = [float(control.vm_lower_pu), float(control.vm_upper_pu)]
     listed = f'regulators = [{{ branch = "trafo:0", voltage_pu = {band} }}]\n'
     processes.FLEXGATE = last_release()
-    x = Mixed(net, DEVICES, f"regulated_substation = false\n{listed}")
+    x = LiveArea(net, DEVICES, f"regulated_substation = false\n{listed}")
 
     processes.FLEXGATE = FLEXGATE
     for who in 1, "scheduler", "area":

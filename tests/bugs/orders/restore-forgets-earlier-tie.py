@@ -3,25 +3,38 @@
 After the backup, `t` reports that the hydro plant has gone to `u`. That file is saved and renamed. Later it reports
 a switch of its other tie. --control: the second file repeats the first's row.
 --disks: two disks are lost, in place of the restore, and the areas keep their `state` and restart.
+--read-only: `t` can't write in its input folder.
 --going-back: 0.4.0 runs until the backup, and again after it, by the changelog's steps.
 """
 
 import os
 import shutil
+import subprocess
 import time
 from signal import SIGTERM
 from sys import argv
 
-from harness import CONTROL, FLEXGATE, TOP, iso, main, processes
+from harness import CONTROL, FLEXGATE, TOP, Stuck, iso, main, processes
 from harness.last_release import last_release
 from harness.tied import Tied
 
+IS_READ_ONLY, NOBODY = "--read-only" in argv, 65534
 GOES_BACK, HEAD = "--going-back" in argv, "time,tie,feeder\n"
 
 
-class Either(Tied):
+class Apart(Tied):
     def launch(self, who):
-        super().launch(who, program=(processes.FLEXGATE,))
+        user = {"user": NOBODY, "group": NOBODY} if IS_READ_ONLY and who == "t" else {}
+        super().launch(who, **user)
+
+
+def close_folder():
+    if os.geteuid():
+        raise Stuck("it must be run as root")
+    TOP.chmod(0o755)
+    processes.FLEXGATE = shutil.copy(FLEXGATE, TOP / "flexgate")
+    for user, folder in (NOBODY, "t"), (0, "t/input"):
+        subprocess.run(["chown", "-R", str(user), TOP / folder], check=True)
 
 
 def upgrade(x):
@@ -58,7 +71,9 @@ def restart_areas(x):
 def check():
     if GOES_BACK:
         processes.FLEXGATE = last_release()
-    x = Either(has_shed=True)
+    x = Apart(has_shed=True)
+    if IS_READ_ONLY:
+        close_folder()
     x.start_areas(*x.areas)
     x.wait_for_summaries()
     x.flexgate("admin", "back-up", x.state(x.leader()), "backup")
@@ -69,9 +84,15 @@ def check():
     lines = ""
     for tie in "hydro", "shed":
         lines = lines * CONTROL + f"{iso(x.now())},{tie},u\n"
-        assert x.put("t", "ties.csv", HEAD + lines, 20)[0] == 200
+        if IS_READ_ONLY:
+            x.deliver("t", "ties.csv", HEAD + lines)
+        else:
+            assert x.put("t", "ties.csv", HEAD + lines, 20)[0] == 200
         x.expect("the switch", lambda: x.view("t").ties[tie].feeder == "u")
-        x.expect("its receipt", lambda: not (TOP / "t/input/ties.csv").exists())
+        if IS_READ_ONLY:
+            time.sleep(8)
+        else:
+            x.expect("its receipt", lambda: not (TOP / "t/input/ties.csv").exists())
 
     if GOES_BACK:
         go_back(x)

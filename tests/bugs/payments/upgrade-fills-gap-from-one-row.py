@@ -15,16 +15,11 @@ OLD = os.environ.get("FLEXGATE_0_4", "")
 PERIODS = 6
 
 
-class Mixed(Paid):
-    def launch(self, who):
-        super().launch(who, program=(processes.FLEXGATE,))
-
-
 def check():
     if not OLD:
         raise Stuck("set FLEXGATE_0_4 to the program of 7cef2689")
     processes.FLEXGATE = FLEXGATE if CONTROL else OLD
-    x = Mixed()
+    x = Paid()
     for period in range(PERIODS):
         x.read_charge()
         x.pass_gate(period)

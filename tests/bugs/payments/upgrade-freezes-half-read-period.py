@@ -15,16 +15,11 @@ from harness.books import Paid, due
 OLD = os.environ.get("FLEXGATE_0_4", "")
 
 
-class Mixed(Paid):
-    def launch(self, who):
-        super().launch(who, program=(processes.FLEXGATE,))
-
-
 def check():
     if not OLD:
         raise Stuck("set FLEXGATE_0_4 to the program of 7cef2689")
     processes.FLEXGATE = FLEXGATE if CONTROL else OLD
-    x = Mixed()
+    x = Paid()
     readings = [(x.at(0, it), 1.0 if it <= 2 else 0.2, 0) for it in range(1, 16)]
     x.pass_gate(0)
     x.go_to(0, 2)

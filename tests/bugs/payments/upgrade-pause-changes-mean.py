@@ -14,14 +14,9 @@ from harness.books import Paid, due
 from harness.last_release import last_release
 
 
-class Mixed(Paid):
-    def launch(self, who):
-        super().launch(who, program=(processes.FLEXGATE,))
-
-
 def check():
     processes.FLEXGATE = FLEXGATE if CONTROL else last_release()
-    x = Mixed()
+    x = Paid()
     x.pass_gate(0)
 
     def feed(minutes):

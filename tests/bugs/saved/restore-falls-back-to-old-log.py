@@ -11,14 +11,9 @@ from harness.last_release import last_release
 from harness.study import Study
 
 
-class Mixed(Study):
-    def launch(self, who):
-        super().launch(who, program=(processes.FLEXGATE,))
-
-
 def check():
     processes.FLEXGATE = last_release()
-    x = Mixed(1)
+    x = Study(1)
     x.gate()
     x.flexgate("admin", "back-up", x.state(x.leader()), "old" if CONTROL else "backup")
     x.stop_all()

@@ -14,16 +14,11 @@ from harness.hand import Hand, enrol
 from harness.study import Study
 
 
-class Aged(Study):
-    def launch(self, who):
-        super().launch(who, program=(processes.FLEXGATE,))
-
-
 def check():
     if "OLDER_FLEXGATE" not in os.environ:
         raise Stuck("set OLDER_FLEXGATE to the program of 0e0760a")
     processes.FLEXGATE = os.path.abspath(os.environ["OLDER_FLEXGATE"])
-    x = Aged(areas=0)
+    x = Study(areas=0)
     for _ in range(20):
         x.gate()
     for _ in range(2):  # Its tests include a loss of power.

@@ -10,16 +10,11 @@ from harness import CONTROL, FLEXGATE, Stuck, main, processes, until
 from harness.linked import Linked
 
 
-class Upgraded(Linked):
-    def launch(self, who):
-        super().launch(who, program=(processes.FLEXGATE,))
-
-
 def check():
     if "OLD_FLEXGATE" not in os.environ:
         raise Stuck("set OLD_FLEXGATE to the program of 0e0760a")
     old = processes.FLEXGATE = os.environ["OLD_FLEXGATE"]
-    c = Upgraded(replicas=3, spare=1)
+    c = Linked(replicas=3, spare=1)
     c.flexgate("admin", "back-up", c.state(c.leader()), "backup")
 
     def upgrade():

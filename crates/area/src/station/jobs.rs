@@ -162,8 +162,12 @@ impl Station {
                 if let Some(forecast) = forecast {
                     self.folder.tether(FORECAST, forecast);
                 }
+                self.past.note_orders(&record);
             }
-            Job::Receipt(others) => _ = super::receipts::file(&self.config.folder, &others),
+            Job::Receipt(others) => match super::receipts::file(&self.config.folder, &others) {
+                Ok(()) => self.past.keep_switches(Vec::new()),
+                Err(_) => self.past.keep_switches(others),
+            },
             Job::JudgeAgain => self.folder.clone().reconsider(),
             Job::AskTime | Job::Switch(_) => unreachable!("it needs the registry"),
         }

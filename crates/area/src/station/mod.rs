@@ -12,6 +12,7 @@ mod meter;
 mod meter_files;
 mod outputs;
 mod pair;
+mod past;
 mod receipts;
 mod record;
 mod search;
@@ -178,6 +179,7 @@ pub struct Station {
     pair: Option<Arc<Pair>>,
     outputs: PathBuf,
     seal: Option<Seal>,
+    past: past::Keeper,
     /// Held while output files are replaced.
     is_stopped: Mutex<bool>,
     solver: Arc<Solver>,
@@ -243,8 +245,10 @@ impl Station {
             Event::Inputs(revision) => Some(revision),
             _ => None,
         });
+        let past = past::Keeper::new(config);
         let start = Start {
             record,
+            past: past.read(),
             is_behind,
             is_paired: around.other.is_some(),
             told: Told::read(&outputs),
@@ -262,6 +266,7 @@ impl Station {
             running_changed: watch::Sender::default(),
             state: Mutex::new((State::new(config, start, (around.clocks)()), events)),
             post,
+            past,
             queued_switches: Mutex::default(),
             jobs,
             wake: watch::Sender::default(),

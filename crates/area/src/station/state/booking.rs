@@ -150,7 +150,10 @@ impl State {
     fn close_gap(&mut self, heard: &Setting, until: Timestamp) {
         let known = self.record.orders.last().map_or(0, |it| it.cycle);
         let (reported, from) = heard.reported.unwrap_or_default();
+        let is_blank = known == 0 && self.record.until.is_none_or(|it| it == Timestamp::MIN);
         let unknown = match reported.saturating_sub(known) {
+            // A restored registry may have lost every result.
+            0 if is_blank && self.had_followed => Some(Timestamp::MIN..Timestamp::MAX),
             // Before 0.3.0 only a pass left orders.
             _ if self.record.until.is_none() && known == 0 => None,
             0 => None,

@@ -47,6 +47,7 @@ pub use witness::{Witnessed, is_witnessed};
 use super::clock::{Moment, Now};
 use super::inputs::{AGEING, FORECAST, Horizon, Revision, absence};
 use super::outputs::{Output, Told};
+use super::past::Past;
 use super::record::{Entry, Recall, Record};
 use super::search::Checked;
 use crate::Config;
@@ -60,6 +61,7 @@ pub struct Start {
     pub record: Record,
     /// Whether anything shows that there has been a newer record.
     pub is_behind: bool,
+    pub past: Past,
     /// Whether it is one of two copies.
     pub is_paired: bool,
     /// The rows in the output files, and the hold that would withdraw those files.
@@ -100,6 +102,8 @@ pub struct State {
     role: role::Role,
 
     record: Record,
+    /// As [`Past::has_followed`], at this process's start.
+    had_followed: bool,
     saving: Saving,
     timing: time::Timing,
     booking: booking::Booking,
@@ -166,7 +170,9 @@ impl State {
             unused: BTreeMap::new(),
             report: Report::default(),
             record: start.record,
+            had_followed: start.past.has_followed,
         };
+        state.switching.recall(start.past.switches);
         state.booking.sealed = start.sealed.filter(|_| !start.is_behind);
         let (edited, forecast) = (state.edited_ties(), state.record.recall.forecast());
         state.begin_forecasts();

@@ -35,6 +35,8 @@ pub struct Switching {
     /// The stamp of `ties.csv`, and when it may be renamed, unless it has been.
     file: Option<(SystemTime, Option<Duration>)>,
     sending: Option<Switch>,
+    /// Receipts that the files may lack, since the folder may be read-only.
+    kept: Vec<Switch>,
     /// By tie, why its first was not taken, and whether it waits for the next tick.
     refused: BTreeMap<String, (String, bool)>,
     /// A view of the ties from before this revision lacks one that was.
@@ -50,11 +52,16 @@ impl Switching {
         }
     }
 
+    pub fn recall(&mut self, mut kept: Vec<Switch>) {
+        kept.iter_mut().for_each(|it| it.is_receipt = true);
+        self.kept = kept;
+    }
+
     /// Starts again from another record. A switch may still be on its way.
     pub fn resume(&mut self, record: &Record) {
-        let sending = self.sending.take();
         *self = Self {
-            sending,
+            sending: self.sending.take(),
+            kept: std::mem::take(&mut self.kept),
             ..Self::of(record)
         };
     }
@@ -113,7 +120,15 @@ impl State {
         if stamp != own.file.map(|it| it.0) {
             own.file = stamp.map(|it| (it, Some(self.now.steady + LEFT_FOR)));
         }
-        let rows = inputs.receipts.iter().chain(&inputs.switches).cloned();
+        let is_lacking = |kept: &Switch| {
+            let is_later = |it: &Switch| it.tie == kept.tie && it.at >= kept.at;
+            self.config.ties.iter().any(|it| it.tie == kept.tie)
+                && !inputs.receipts.iter().any(is_later)
+        };
+        own.kept.retain(is_lacking);
+        let kept = own.kept.clone();
+        let receipts = inputs.receipts.iter().chain(&kept);
+        let rows = receipts.chain(&inputs.switches).cloned();
         let before = std::mem::replace(&mut own.rows, rows.clone().collect());
         own.filed
             .extend(rows.clone().map(|it| (it.tie.clone(), it)));
@@ -174,8 +189,9 @@ impl State {
         {
             let is_in_file = |tie| own.rows.iter().any(|it| !it.is_receipt && it.tie == tie);
             let others = own.filed.values().filter(|it| !is_in_file(&*it.tie));
-            let job = Job::Receipt(others.cloned().collect());
-            self.order(job);
+            let others = Vec::from_iter(others.cloned());
+            own.recall(others.clone());
+            self.order(Job::Receipt(others));
         }
     }
 

@@ -1,0 +1,61 @@
+//! What an area must still know after a restore, which takes the registry back and moves `state` away.
+//!
+//! It is kept beside the key.
+
+use std::sync::Once;
+
+use protocol::Memo;
+use serde::{Deserialize, Serialize};
+
+use super::inputs::Switch;
+use super::record::Record;
+use crate::Config;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Past {
+    /// Whether it has ever had a live schedule to follow.
+    pub has_followed: bool,
+    /// The receipts that the input folder had no place for.
+    pub switches: Vec<Switch>,
+}
+
+pub struct Keeper {
+    /// A rehearsal has none, since its past is another.
+    memo: Option<Memo>,
+    followed: Once,
+}
+
+impl Keeper {
+    pub fn new(config: &Config) -> Self {
+        let registry = Some(&config.registry).filter(|it| !it.rehearsal);
+        Self {
+            memo: registry.map(|it| Memo::new(&it.identity, "past-1")),
+            followed: Once::new(),
+        }
+    }
+
+    pub fn read(&self) -> Past {
+        self.memo.as_ref().map(Memo::read).unwrap_or_default()
+    }
+
+    /// It blocks.
+    pub fn note_orders(&self, record: &Record) {
+        if (record.orders.iter()).any(|it| it.is_live && it.schedule.is_some()) {
+            (self.followed).call_once(|| self.update(|it| it.has_followed = true));
+        }
+    }
+
+    /// It blocks.
+    pub fn keep_switches(&self, switches: Vec<Switch>) {
+        if self.read().switches != switches {
+            self.update(|it| it.switches = switches);
+        }
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Past)) {
+        if let Some(memo) = &self.memo {
+            memo.update(change);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+"""docs/promises.md: after a wipe, an area offers nothing of its stores until they are read again.
+
+Period 2 drains the battery, after its last reading. The registry is then restored by the manual's steps,
+from a backup that has no result of this area's. --control: the backup has one.
+--back: the changelog's steps for going back to 0.4.0, from a backup that has a result. They have the charge read again.
+"""
+
+import signal
+import subprocess
+import time
+from sys import argv
+
+from harness import CONTROL, FLEXGATE, TOP, main, processes, unix
+from harness.last_release import last_release
+from harness.one_area import Site
+from harness.plant import battery
+
+BACK = "--back" in argv
+
+
+def check():
+    first = processes.FLEXGATE = last_release() if BACK else FLEXGATE
+    x = Site([battery("a", 2, 2, 0.4)], load={0: 1.99, 1: 1.99, 2: 3.3, 3: 1.9})
+    back_up = lambda: x.flexgate("admin", "back-up", x.state(x.leader()), "backup")
+    back_up()
+    x.pass_gate(0)
+    if CONTROL or BACK:
+        back_up()
+    if BACK:
+        x.stop_all(signal.SIGTERM)
+        subprocess.run(["cp", "-a", x.state("area"), TOP / "old"], check=True)
+        processes.FLEXGATE = FLEXGATE
+        x.start(*x.members, "scheduler", "area")
+        x.expect("the area", lambda: x.view("t").status.incarnation > 1)
+    for period in range(3):
+        x.go_to(period, 0)
+        x.read()  # After the last, the next would come 30 minutes later, which max_age allows.
+        x.pass_gate(period + 1)
+    x.go_to(3, 2)
+
+    x.stop_all(signal.SIGTERM)
+    processes.FLEXGATE = first
+    for who in *x.members, "area":
+        x.wipe(who)
+    for n in x.members:
+        x.flexgate("admin", "restore", "backup", x.state(n))
+    if BACK:
+        (TOP / "old").rename(x.state("area"))
+    else:
+        (TOP / "area/archive").rename(TOP / "moved")
+    x.start(*x.members, "scheduler")
+    x.leader()
+    x.point_admin(x.members)
+    x.expect("the present cycle", lambda: unix(x.cycle().start) == x.at(4))
+    x.start("area")
+    time.sleep(11)
+    x.load[4] = 3.2
+    x.forecast()
+    x.read() if BACK else x.read_meter()
+    x.wait_for_summary(must=False)
+    cycle = x.gate(4)
+    verdict = x.verdict(cycle)
+    time.sleep(1)
+    basis = "a summary" if x.on_summary(cycle) else "fallback"
+    short = x.plant.overdraft(4)
+    x.go_to(4, 0)
+    held, asked = sum(x.plant.energy.values()), sum(it.real for it in x.orders(4).values()) / 4
+    x.send("scheduler", signal.SIGSTOP)  # So that the period can be watched to its end.
+    x.go_to(4, 14.5)
+    return short < 0.005, (
+        f"{verdict} on {basis}: the outputs ask {asked:.3f} MWh of a battery that holds {held:.3f}; "
+        f"line at {x.loading():.0%} late in the period, alarm: {x.status('area')['alarm']}"
+    )
+
+
+main(check)
