@@ -13,7 +13,7 @@ Testers and developers, all models, left these as suspicions. A name links to th
 | `explain` uses up an area's tokens | 248 runs in 45 s on one area, and other reads with its key until 143 were refused. Not with a fleet's events | They share one allowance, as docs/api.md says. No row was lost: a period that was delivered meanwhile was paid in full within a second |
 | An area's own late reading unpays a period that was skipped again | Real replicas | [late-reading-unpays-own-period](bugs/late-reading-unpays-own-period.md) |
 | A gateway's next sample overwrites a refused meter file, and clears the refusal | A real gateway, and a file with a mistyped figure | It does, after 7 s, as any next delivery would. None of its rows was accepted, and the timeline keeps the alarm with its cause. The manual now says so |
-| Wrong clocks misorder corrections at different copies | A real pair, with no reboot | [step-back-undoes-meter-correction](bugs/step-back-undoes-meter-correction.md), [trial-clock-undoes-meter-correction](bugs/trial-clock-undoes-meter-correction.md) |
+| Wrong clocks misorder corrections at different copies | A real pair | [reboot-undoes-meter-correction](bugs/reboot-undoes-meter-correction.md), [step-back-undoes-meter-correction](bugs/step-back-undoes-meter-correction.md), [trial-clock-undoes-meter-correction](bugs/trial-clock-undoes-meter-correction.md) |
 
 These were settled by reading alone:
 

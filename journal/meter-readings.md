@@ -49,7 +49,7 @@ At first it was dated once, by whatever the area then took for the time. We gues
 | Send each row's age, and let the ledger date it | A call that is held up makes its rows newer |
 | Save it undated, and date it back from the replicas' next answer | Built. It can't be sent before then anyway |
 
-Two cases have no evidence to go by. Undated rows from before a reboot are dated by the machine's clock, and no later than the boot. And if most replicas' clocks go back, deliveries to different copies within that step [may be misordered](bugs/step-back-undoes-meter-correction.md).
+Two cases have no evidence to go by. Undated rows from before a reboot are dated by the machine's clock, and no later than the boot, which [may be wrong](bugs/reboot-undoes-meter-correction.md). And if most replicas' clocks go back, deliveries to different copies within that step [may be misordered](bugs/step-back-undoes-meter-correction.md).
 
 ## Rows whose sending nobody saw
 

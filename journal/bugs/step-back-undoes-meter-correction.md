@@ -4,10 +4,22 @@ State: open. Rank 1.
 
 - **Found by:** a model, by reading. A model developer reproduced it.
 - **How it showed:** Every clock was 45 s fast, and a cut-off copy got a wrong mean. The clocks were put right, and within those 45 s the other copy got the correction. The period was paid 0 in place of 4.
-- **Cause:** Two copies' deliveries are ordered by the registry's time alone, which goes back with most replicas' clocks. By reading, the same can follow if a machine on a wrong clock takes a row and reboots before any replica has told it the time.
-- **Fix:** None was built. We weighed three:
-  - A copy dates its unsent rows anew when it learns of the step. Those that were sent keep their dates, so a correction that waited would then lose.
-  - Each copy never lets its time go back. One that saw a short leap of a day would then overrule the other for a day.
-  - The registry counts its steps back, and tells areas a time that only rises. That changes the log and the protocol, and one leader's wrong clock would move it for all but a cut-off copy.
+- **Cause:** Two copies' deliveries are ordered by the registry's time alone, which goes back with most replicas' clocks. [A reboot](reboot-undoes-meter-correction.md) can do the same.
+- **Fix:** We built [three](../alternatives/meter-step-back.patch) that change no format, and kept none. Each misorders a case that holds today.
+  Each ran twice on a real pair in every case, with the same result:
+
+  | attempt | the wrong row waits | the correction waits | the same, but both come after the step, which only one copy saw |
+  | --- | --- | --- | --- |
+  | None | **Wrong** | Holds | Holds |
+  | A copy dates its unsent rows anew when it learns of the step | **Wrong** | **Wrong** | Holds |
+  | Every row is dated back from the replicas' next answer | Holds | **Wrong** | Holds |
+  | A copy dates no new row before the time that it went back from | Holds | Holds | **Wrong** |
+
+  We guessed that the first would mend the bug, and didn't find out why it doesn't. It passed the other 55 runs of `tests/bugs/payments`.
+  The second passed all 56, so those alone would have let it in. It fails because the row that was sent keeps its fast date. The third ran only these cases.
+
+  A cut-off copy learns how far the time went back, but not when, nor which side of the step the other copy's row is on.
+  One fix is left to try: the registry counts its steps back, and tells areas a time that only rises. That changes the log and the protocol, and one leader's wrong clock must not move it.
 - **Cost:** None.
 - **Test:** `tests/bugs/payments/clock-jump-undoes-meter-correction.py --replicas`, an expected failure. It holds by chance if the takeover outlasts the step.
+  `waiting-row-keeps-its-place.py`, with and without `--after`, has the other two cases, which must hold.

@@ -1,11 +1,13 @@
-"""File systems that can fill up or lose power. They need the right to mount."""
+"""File systems that can fill up or lose power, and reboots. They need the right to mount."""
 
 import os
 import shutil
 import subprocess
+import time
+import uuid
 from contextlib import suppress
 
-from .script import CLEANUP, TOP, Stuck
+from .script import CLEANUP, FLEXGATE, TOP, Stuck
 
 
 def _run(*words):
@@ -31,6 +33,19 @@ def fill(folder):
         while True:
             file.write(bytes(4096))
     return folder / "filler"
+
+
+def reboot(processes, who):
+    """Starts it again with a new boot ID, a boot clock near zero, and nothing in /dev/shm."""
+    processes.stop(who)
+    (boot := TOP / f"boot-{uuid.uuid4()}").write_text(f"{uuid.uuid4()}\n")
+    uptime = int(time.clock_gettime(time.CLOCK_BOOTTIME))
+    steps = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && mount -t tmpfs tmpfs /dev/shm'
+    machine = ["unshare", "--mount", "--time", f"--boottime=-{uptime}", "--kill-child"]
+    machine += ["sh", "-c", f'{steps} && exec "$@"', boot]
+    if subprocess.run([*machine, "true"], capture_output=True).returncode:
+        raise Stuck("a reboot must be run as root, with mount and time namespaces")
+    processes.launch(who, [*machine, FLEXGATE])
 
 
 class Disk:
