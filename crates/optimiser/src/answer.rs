@@ -11,7 +11,7 @@ use crate::margin::true_cost;
 use crate::network::Model;
 use crate::search::Found;
 use crate::secure::report;
-use crate::{Area, Ending, Outcome, Violations};
+use crate::{Area, Ending, Hurry, Outcome, Violations};
 
 pub struct Answer {
     found: Found,
@@ -110,7 +110,7 @@ impl Answer {
         }
     }
 
-    pub fn into_outcome(self, day: &Day, areas: &[Area]) -> Outcome {
+    pub fn into_outcome(self, day: &Day, areas: &[Area], haste: Hurry) -> Outcome {
         let is_solved = self.is_solved();
         let is_search_put_off = self.is_search_put_off && !self.found.best.is_lawful();
         let (found, to_money) = (self.found, PERIOD_HOURS * day.model.money);
@@ -124,7 +124,7 @@ impl Answer {
             Ending::Optimal if !(self.is_strict && is_loose) => Ending::Optimal,
             _ => Ending::Stopped,
         };
-        let security = report(day, &best);
+        let security = report(day, &best, haste);
         let guards = best.for_guards();
         let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
         // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.

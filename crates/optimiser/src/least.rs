@@ -148,7 +148,11 @@ fn optimise_as_taught(
             let has_conceded = concede(&day, answer.schedule());
             let losses = Losses::of(answer.schedule());
             answer.unweight_guards(weight);
-            (answer.into_outcome(&day, areas), losses, has_conceded)
+            (
+                answer.into_outcome(&day, areas, haste),
+                losses,
+                has_conceded,
+            )
         };
         let once = |outlooks: &[Conditions]| weighted(outlooks, 1.0, haste);
         let solve = |outlooks: &[Conditions]| {

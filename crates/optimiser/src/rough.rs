@@ -31,7 +31,7 @@ pub fn schedule_roughly(
             let mut outlooks = Vec::from_iter(outlooks.iter().map(Conditions::from));
             let solve = |outlooks: &[Conditions]| {
                 let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
-                Answer::new(&day, on_plan(&day, haste), None).into_outcome(&day, areas)
+                Answer::new(&day, on_plan(&day, haste), None).into_outcome(&day, areas, haste)
             };
             let either_way = solve(&outlooks);
             match hold_to_one_way(grid, &mut outlooks, &either_way.periods) {

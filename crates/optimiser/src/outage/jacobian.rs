@@ -121,7 +121,26 @@ pub struct Factor {
 
 impl Factor {
     pub fn new(grid: &Transmission, equations: &Equations, powers: &Powers) -> Self {
+        Self::eliminate(Self::assemble(grid, equations, powers), grid)
+    }
+
+    /// The same with each mismatch over its bus's voltage, unless that is held.
+    pub fn of_currents(
+        grid: &Transmission,
+        equations: &Equations,
+        powers: &Powers,
+        mismatches: &[Complex],
+    ) -> Self {
         let mut it = Self::assemble(grid, equations, powers);
+        for (bus, &mismatch) in mismatches.iter().enumerate() {
+            if !equations.is_held[bus] {
+                subtract(&mut it.pivots[bus], [mismatch * Complex::I, mismatch]);
+            }
+        }
+        Self::eliminate(it, grid)
+    }
+
+    fn eliminate(mut it: Self, grid: &Transmission) -> Self {
         let (pattern, rows) = (&grid.pattern, grid.pattern.rows());
         for bus in 0..=it.root {
             if bus == it.root {

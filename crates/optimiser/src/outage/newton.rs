@@ -16,6 +16,28 @@ pub fn solve(
     point: &Point,
     trial: &Trial,
     first: impl Fn(usize) -> Complex,
+    response: f64,
+) -> Option<(Vec<Complex>, f64)> {
+    balance(Balance::Powers, point, trial, first, response)
+}
+
+/// The same from the intact grid, by balancing currents. Unlike its power, a bus's current doesn't
+/// vanish with its voltage, so this isn't drawn to a short circuit.
+pub fn solve_by_currents(point: &Point, trial: &Trial) -> Option<(Vec<Complex>, f64)> {
+    balance(Balance::Currents, point, trial, |_| Complex::ZERO, 0.0)
+}
+
+#[derive(Clone, Copy)]
+enum Balance {
+    Powers,
+    Currents,
+}
+
+fn balance(
+    kind: Balance,
+    point: &Point,
+    trial: &Trial,
+    first: impl Fn(usize) -> Complex,
     mut response: f64,
 ) -> Option<(Vec<Complex>, f64)> {
     (point.can_give(trial, 0.0) && !point.is_unheld(trial)).then_some(())?;
@@ -44,7 +66,7 @@ pub fn solve(
                 let mut trial = trial.clone();
                 trial.released.push(bus);
                 trial.drawn.push((bus, -given * Complex::I));
-                return solve(point, &trial, first, response);
+                return balance(kind, point, &trial, first, response);
             }
             let changes = voltages.iter().zip(&point.voltages);
             return Some((
@@ -61,12 +83,18 @@ pub fn solve(
         }
         // Near the end the last factor is nearly as good, and costs nothing.
         kept.take_if(|_| size > FAST_FALL * last);
-        let factor = kept.get_or_insert_with(|| Factor::new(grid, &equations, &powers));
+        let factor = kept.get_or_insert_with(|| match kind {
+            Balance::Powers => Factor::new(grid, &equations, &powers),
+            Balance::Currents => Factor::of_currents(grid, &equations, &powers, &x),
+        });
         last = size;
         factor.solve(grid, &mut x);
         response -= std::mem::take(&mut x[factor.root].re);
-        for (voltage, change) in voltages.iter_mut().zip(x) {
-            *voltage *= Complex::from_polar(1.0 - change.im, -change.re);
+        for ((voltage, change), is_held) in voltages.iter_mut().zip(x).zip(&equations.is_held) {
+            *voltage *= match kind {
+                Balance::Currents if !is_held => Complex::new(1.0 - change.im, -change.re),
+                _ => Complex::from_polar(1.0 - change.im, -change.re),
+            };
         }
     }
     None

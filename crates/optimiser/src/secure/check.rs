@@ -38,6 +38,7 @@ pub struct Hit {
     pub share: f32,
 }
 
+#[derive(Clone)]
 pub struct Response {
     pub contingency: usize,
     pub mw: f64,
@@ -45,7 +46,7 @@ pub struct Response {
     pub excess: Option<(usize, f64)>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Checked {
     /// By branch, and then from the worst.
     pub hits: Vec<Hit>,
@@ -131,9 +132,36 @@ pub fn check(
             (found.values).extend(asked.filter_map(|key| Some((*key, value(sweep, lane, key.1)?))));
         }
     }
-    (found.hits).sort_by(|a, b| a.place.cmp(&b.place).then(b.share.total_cmp(&a.share)));
-    found.responses.sort_by(|a, b| b.mw.total_cmp(&a.mw));
+    found.sort();
     found
+}
+
+impl Checked {
+    /// With another try at those for which no power flow was found.
+    pub fn tried_again(&self, point: &Point, haste: Hurry) -> Self {
+        let mut all = self.clone();
+        if !self.unsolved.is_empty() {
+            let in_time = || {
+                if haste() < Haste::Utmost {
+                    Haste::None
+                } else {
+                    Haste::Overdue
+                }
+            };
+            let (mut sweep, unsolved) = (Sweep::thorough(point), self.unsolved.iter().copied());
+            let found = check(point, &mut sweep, unsolved, &[], &in_time);
+            (all.unsolved).retain(|it| found.unsolved.contains(it) || found.unchecked.contains(it));
+            all.hits.extend(found.hits);
+            all.responses.extend(found.responses);
+            all.sort();
+        }
+        all
+    }
+
+    fn sort(&mut self) {
+        (self.hits).sort_by(|a, b| a.place.cmp(&b.place).then(b.share.total_cmp(&a.share)));
+        self.responses.sort_by(|a, b| b.mw.total_cmp(&a.mw));
+    }
 }
 
 /// Sixteen take as many steps as their hardest, and share more of their work if they are near each

@@ -111,7 +111,7 @@ impl<'a> Study<'a> {
             });
         Self {
             point,
-            sweep: Sweep::new(point),
+            sweep: Sweep::thorough(point),
             held: holders.keys().copied().collect(),
             holders: holders.into_values().collect(),
             marks: marks.collect(),

@@ -7,6 +7,7 @@ use summary::{Loading, Security, Split, Trouble, Verdict};
 use super::carry::{self, Carried, Hindsight, Legacy};
 use super::check::{AS_IT_WAS, Checked, Hit, LISTED, MOST_LISTED, SECURE, loading, rating};
 
+use crate::Hurry;
 use crate::day::{Candidate, Day};
 use crate::outage::Point;
 
@@ -39,7 +40,7 @@ pub fn gravity(trouble: &Trouble) -> f64 {
 }
 
 /// Takes a schedule that has been [audited](super::audit).
-pub fn report(day: &Day, schedule: &Candidate) -> Security {
+pub fn report(day: &Day, schedule: &Candidate, haste: Hurry) -> Security {
     let (model, contingencies) = (&day.model, &day.model.rules.contingencies);
     if contingencies.is_empty() || !schedule.is_balanced {
         return Security::default();
@@ -51,7 +52,7 @@ pub fn report(day: &Day, schedule: &Candidate) -> Security {
         let islands = watch.each(given, outlook, &dispatch.state, |rank, point, learnt| {
             let checked = dispatch.checked.as_ref().expect("it has been audited");
             (
-                Findings::new(period, point, &checked[rank]),
+                Findings::new(period, point, &checked[rank].tried_again(point, haste)),
                 Carried::new(
                     learnt,
                     point,

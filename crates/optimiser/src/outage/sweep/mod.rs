@@ -29,6 +29,8 @@ const MOST_STEPS: usize = 24;
 const STRAYED: f32 = 4.0;
 /// A trial is near collapse if some voltage falls to this share of itself.
 const NEAR_COLLAPSE: f64 = 0.7;
+/// A bus with no load also balances at no voltage, as if shorted. An answer under this share may be that one.
+const SHORTED: f64 = 0.3;
 
 type Single = num_complex::Complex<f32>;
 
@@ -42,6 +44,12 @@ fn read(lanes: &C32s, lane: usize) -> Complex {
 
 fn add(lanes: &mut C32s, lane: usize, value: Complex) {
     lanes.set_lane(lane, lanes.lane(lane) + single(value));
+}
+
+fn falls_under(changes: &[Complex], share: f64) -> bool {
+    changes
+        .iter()
+        .any(|it| (1.0 + it).norm_sqr() < share.powi(2))
 }
 
 /// `|1 + w|² − 1`.
@@ -94,6 +102,7 @@ pub struct Sweep<'a> {
     pub is_solved: [bool; TRIALS],
     /// Whether it has no power flow, or is near that.
     pub is_hard: [bool; TRIALS],
+    is_thorough: bool,
 }
 
 impl<'a> Sweep<'a> {
@@ -139,6 +148,15 @@ impl<'a> Sweep<'a> {
             progress: [Progress::NONE; TRIALS],
             is_solved: [false; TRIALS],
             is_hard: [false; TRIALS],
+            is_thorough: false,
+        }
+    }
+
+    /// For what is published. It tries by currents too, before it says that there is no power flow.
+    pub fn thorough(point: &'a Point<'a>) -> Self {
+        Self {
+            is_thorough: true,
+            ..Self::new(point)
         }
     }
 
@@ -150,9 +168,7 @@ impl<'a> Sweep<'a> {
             if !self.is_solved[lane]
                 && let Some((changes, response)) = self.by_newton(lane, trial)
             {
-                self.is_hard[lane] = changes
-                    .iter()
-                    .any(|it| (1.0 + it).norm_sqr() < NEAR_COLLAPSE.powi(2));
+                self.is_hard[lane] = falls_under(&changes, NEAR_COLLAPSE);
                 for (w, change) in self.w.iter_mut().zip(changes) {
                     w.set_lane(lane, single(change));
                 }
@@ -173,7 +189,14 @@ impl<'a> Sweep<'a> {
             )
         });
         let afresh = || newton::solve(self.point, trial, |_| Complex::ZERO, 0.0);
-        from_there.flatten().or_else(afresh)
+        let found = from_there.flatten().or_else(afresh);
+        match found
+            .as_ref()
+            .map_or(self.is_thorough, |it| falls_under(&it.0, SHORTED))
+        {
+            true => newton::solve_by_currents(self.point, trial),
+            false => found,
+        }
     }
 
     /// Solves those that chord steps can, which are well short of collapse.
