@@ -20,3 +20,6 @@ Testers and developers, all models, left these.
 | A refreeze drops the alarm of a schedule that lacks a late delivery | [A bug](bugs/refreeze-drops-late-alarm.md), fixed |
 | On a read-only disk, `GET /outputs` serves an old schedule | [A bug](bugs/stuck-outputs-still-served.md), fixed |
 | A dead bus's unserved load adds nothing to `penalty` | Meant: no dispatch changes it. It is in `unserved_mw`, with an alarm. The manual now says so |
+| Thirteen equal lines take 33 s to schedule | Slow, but true. A whole drill took 41 s on busy cores, and ended `stopped`, with its overload. A second power flow bore out all 156 verdicts that were sampled. A shorter deadline was not tried |
+| `case179_goc` is said to have no power flow after a trip that has one | [A bug](bugs/trip-gets-false-power-flow.md), fixed for two trips of three |
+| `case60_c` with ramps makes a false claim of security | Not seen, in 1,056 sampled verdicts with ramps of 3%. Whether its two unsecured trips could be secured is [unsettled](leads-untried.md) |

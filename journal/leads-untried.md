@@ -12,7 +12,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Gateway | A master's cut of up to 35 s goes unbooked if one connects again first. A wiped area forgets its master if the registry was restored from before that | Reading |
 | Restores | An area that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
 | Deliveries | With wrong clocks and `trial = true`, a load left two ties disputed | Seen once |
-| Scheduler | Thirteen equal lines take 36 s to schedule. With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
+| Scheduler | With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
-| Optimiser | On `case179_goc`, a trip that overloads a branch was said to leave no power flow, though a damped Newton's method finds one. On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once each |
+| Optimiser | On `case179_goc`, one trip that overloads a branch is [still said to leave no power flow](bugs/trip-gets-false-power-flow.md). On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once each |
 | | The topologies take memory for each contingency, island and distinct set of outages | Reading |
