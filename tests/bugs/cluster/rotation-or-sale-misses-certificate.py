@@ -2,7 +2,8 @@
 
 Another copy of the authority's folder issues one on a clock that is just over a day fast. The area's is then rotated.
 With --sale that clock is an hour fast, and the area is sold. With --refused it is an hour fast too, and the registry has
-refused a revocation from there. With --control it is right, and nothing is revoked from there.
+refused a revocation from there. With --unanswered it was down for that.
+With --control it is right, and nothing is revoked from there.
 """
 
 import os
@@ -27,13 +28,19 @@ def check():
     shutil.copytree(TOP / "ca", TOP / "other-ca")
     shims.shift_clock(x, "laptop", 0 if CONTROL else ahead)
 
-    def on_laptop(verb, option):
-        words = [FLEXGATE, "admin", verb, IDENTITY, "--ca=other-ca", option]
+    def on_laptop(verb, *options):
+        words = [FLEXGATE, "admin", verb, IDENTITY, "--ca=other-ca", *options]
         environment = os.environ | x.environment["laptop"]
         subprocess.run(words, cwd=TOP, env=environment, check=verb == "issue")
 
     if "--refused" in sys.argv and not CONTROL:
         on_laptop("revoke", "--note=stolen")
+    if "--unanswered" in sys.argv and not CONTROL:
+        kept = certify(x, "a001", IDENTITY)
+        x.stop(*x.members)
+        on_laptop("revoke", "--note=rotated", f"--keep={kept}")
+        x.start(*x.members)
+        x.healthy(*x.members)
     on_laptop("issue", "--keys=stray/keys")
     valid_from = time.time() + ahead - DAY_S
     if "--sale" in sys.argv:

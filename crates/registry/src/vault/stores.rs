@@ -195,13 +195,16 @@ impl Stores {
         Ok(false)
     }
 
-    /// Whether it has yet to be filled for the first time. One that was emptied is on the others' lists.
+    /// Whether it has yet to be filled for the first time. One that was emptied is on the others' lists,
+    /// perhaps by another replica's name for it.
     async fn is_new(&self, store: &dyn Store) -> Result<bool> {
         let mut lists = Vec::new();
         for it in &self.all {
             lists.extend(listed_in(&**it).await?.lines().map(plain));
         }
+        let own = Vec::from_iter(self.all.iter().map(|it| plain(it.name())));
         Ok(!lists.is_empty()
+            && lists.iter().all(|it| own.contains(it))
             && !lists.contains(&plain(store.name()))
             && listed_in(store).await?.is_empty())
     }

@@ -215,9 +215,15 @@ impl Revocation {
 /// Gives the order so that it also reaches certificates that are dated ahead.
 pub async fn sweep(client: &Client, authority: &Authority, order: RevokeAll) -> Result<(), Error> {
     let identity = order.identity.parse().map_err(Error::invalid)?;
-    let earlier = authority.last_revocation(&identity);
+    // Until the registry has judged this clock, the note is only tried. One that is dated ahead would
+    // make what is signed next seem to know of orders to come.
+    let tried = authority.last_revocation(&identity).and_then(|earlier| {
+        let reach = authority.note_revocation(&order)?;
+        authority.set_last_revocation(&identity, earlier)?;
+        Ok(reach)
+    });
     // A folder that can't be written must not hold up a revocation.
-    let reach = authority.note_revocation(&order).inspect_err(|error| {
+    let reach = tried.inspect_err(|error| {
         eprintln!("it will miss any certificate that is dated ahead and not on record: {error:#}");
     });
     let mut sweep = Sweep {
@@ -225,12 +231,11 @@ pub async fn sweep(client: &Client, authority: &Authority, order: RevokeAll) -> 
         unaware_before: reach.ok(),
     };
     sweep.order.notice = authority.notice_of(&sweep).map_err(Error::invalid)?;
-    let outcome = client.call(With(sweep.order, sweep.unaware_before)).await;
-    // This clock may be ahead. With its note, what it signs would seem to know of orders to come.
-    if let (Err(Error::Invalid(_)), Ok(earlier)) = (&outcome, earlier) {
-        _ = authority.set_last_revocation(&identity, earlier);
+    (client.call(With(sweep.order.clone(), sweep.unaware_before))).await?;
+    if sweep.unaware_before.is_some() {
+        (authority.note_revocation(&sweep.order)).map_err(Error::invalid)?;
     }
-    outcome.map(drop)
+    Ok(())
 }
 
 async fn put_on_fallback(client: &Client, area: &str, note: &str) -> Result<()> {
