@@ -35,5 +35,5 @@ All but the open one were only read.
 | A curve in percent, kW or kV | Fixed: the reader names the unit |
 | A new case loses its angle limits | [Fixed](bugs/emergency-ratings-lifted-unnoticed.md) |
 | The converter moves a reactor, or drops iron losses, a branch or a ratio | No longer silent: it writes nothing if an element is missing, or a flow is over 0.1 MVA from the source's |
-| `regulated_substation = false` holds the taps of a feeder still | [Open](bugs/fixed-substation-stills-feeder-taps.md) |
+| `regulated_substation = false` holds the taps of a feeder still | [Fixed](bugs/fixed-substation-stills-feeder-taps.md) |
 | Like units trade prices in `costs.csv` | Fixed: its rows go by the ids in the source |

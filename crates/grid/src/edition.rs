@@ -67,6 +67,8 @@ pub(crate) struct Meaning {
     pub least_outputs: bool,
     /// That forecast error and limits on the exchange count towards where a regulator's taps run out.
     pub erring_taps: bool,
+    /// That a feeder's own transformers are no part of a fixed substation.
+    pub feeder_taps: bool,
 }
 
 impl Edition {
@@ -96,6 +98,7 @@ impl Edition {
             loaded_steps: now,
             least_outputs: now,
             erring_taps: now,
+            feeder_taps: now,
         }
     }
 }

@@ -39,6 +39,8 @@ pub(crate) fn exceeded(file: &str, limit: usize, what: &str) -> Error {
 
 /// From here up, a bus may be the transmission grid's, and a transformer's taps move under load.
 pub(crate) const HIGH_KILOVOLTS: f64 = 60.0;
+/// Low voltage ends here.
+pub(crate) const LOW_KILOVOLTS: f64 = 1.0;
 
 /// Whether each of a bus's voltage limits is tighter than [`VOLTAGE`].
 pub(crate) fn are_real([v_min, v_max]: [f64; 2]) -> [bool; 2] {

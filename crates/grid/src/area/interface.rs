@@ -31,7 +31,7 @@ impl Area {
             scene().check_unregulated()?;
         }
         let stated = match settings.regulated_substation {
-            Some(false) => scene().first_transformers(),
+            Some(false) => scene().substation_transformers(),
             _ => Vec::new(),
         };
         let (substation, tapped) = (substation.transpose()?, self.tapped(&stated)?);

@@ -6,7 +6,7 @@ use crate::{Edition, Error, Meaning, Result, limits};
 type Switch = fn(&mut Meaning) -> &mut bool;
 
 /// All that 0.4.0 lacked, and that can refuse files.
-const SWITCHES: [Switch; 10] = [
+const SWITCHES: [Switch; 11] = [
     |it| &mut it.spare_curves,
     |it| &mut it.curve_slips,
     |it| &mut it.least_outputs,
@@ -17,6 +17,7 @@ const SWITCHES: [Switch; 10] = [
     |it| &mut it.erring_taps,
     |it| &mut it.rising_loads,
     |it| &mut it.loaded_steps,
+    |it| &mut it.feeder_taps,
 ];
 
 impl Area {

@@ -79,6 +79,8 @@ pub(crate) struct Link {
     /// Whether its from end and its to end are connected.
     pub closed: [bool; 2],
     pub equipment: Equipment,
+    /// Whether it is a transformer of a kind that stands along feeders: down to low voltage, or within one level.
+    pub is_local: bool,
     /// Whether it stays connected at one end when the bus at the other is out of service.
     pub charges_alone: bool,
     /// Where its taps can go, if the file says.
@@ -157,6 +159,7 @@ impl Link {
             label: Label::default(),
             closed,
             equipment: Equipment::Other,
+            is_local: false,
             charges_alone: false,
             taps: None,
             drive: Drive::default(),

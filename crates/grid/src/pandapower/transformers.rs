@@ -291,7 +291,9 @@ impl Reader {
             .iter()
             .position(|&it| it == row.text("tap_side"));
         let taps = end.and_then(|end| self.tap_range(row, end, is_applied));
+        let [high, low] = [branch.from, branch.to].map(|it| self.kilovolts[it]);
         let link = self.add_link("t", row, branch, [row.flag("in_service")?; 2])?;
+        link.is_local = low <= limits::LOW_KILOVOLTS || low == high;
         (link.equipment, link.taps) = (equipment, taps);
         self.note_drive(row, self.circuit.links.len() - 1);
         Ok(())

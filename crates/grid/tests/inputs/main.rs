@@ -4,6 +4,7 @@ mod controls;
 mod curves;
 mod cycle;
 mod elements;
+mod feeder_taps;
 mod fields;
 mod fuzz;
 mod import;

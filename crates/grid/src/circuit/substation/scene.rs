@@ -1,5 +1,7 @@
 //! A circuit under one state of its switches, and what it shows of a substation.
 
+use std::collections::HashSet;
+
 use crate::circuit::{Circuit, Equipment, Groups, Link, is_coupler};
 use crate::{Complex, Error, Result};
 
@@ -187,14 +189,61 @@ impl<'a> Scene<'a> {
     }
 
     /// The transformers that are nearest to the interface, in order.
-    pub fn first_transformers(&self) -> Vec<usize> {
+    fn first_transformers(&self) -> Vec<usize> {
         self.leaving(&self.first_level()).map(|it| it.0).collect()
+    }
+
+    /// For each node, the leader of those that only switchgear separates from it.
+    fn busbars(&self) -> Vec<usize> {
+        let switches = (0..self.circuit.links.len()).filter(|&at| self.is_switch(at));
+        self.circuit.busbars(self.states, &Vec::from_iter(switches))
+    }
+
+    /// Whether the lines from the interface do more than lead to one substation.
+    fn is_feeder(&self) -> bool {
+        if self.count_feeds()[1] == 0 {
+            return false;
+        }
+        let (near, zone, busbars) = (self.high_side(), self.first_level(), self.busbars());
+        let mut parts = self.parts(&zone);
+        let (sites, fed): (HashSet<_>, HashSet<_>) = (self.feeding(&zone))
+            .map(|(_, link, high)| {
+                (
+                    busbars[link.ends()[high]],
+                    parts.leader(link.ends()[1 - high]),
+                )
+            })
+            .unzip();
+        let mut served = (0..zone.len()).filter(|&it| zone[it] && !near[it] && self.occupied[it]);
+        match fed.len() {
+            // Transformers in parallel may each have a line, and the station's own load beside them.
+            1 => served.any(|it| !sites.contains(&busbars[it])),
+            _ => sites.len() > 1 || served.next().is_some(),
+        }
+    }
+
+    /// The first transformers, in order, but for a feeder's own.
+    pub fn substation_transformers(&self) -> Vec<usize> {
+        let (circuit, mut first) = (self.circuit, self.first_transformers());
+        let is_local = |at: &usize| circuit.links[*at].is_local;
+        if circuit.meaning.feeder_taps && first.iter().any(is_local) {
+            let states = circuit.saved_states();
+            let devices = (0..self.occupied.len()).filter(|&it| self.occupied[it]);
+            let saved = Scene::new(circuit, &states, devices);
+            let (known, was_feeder) = (saved.first_transformers(), saved.is_feeder());
+            let is_feeder = self.is_feeder();
+            // Switching doesn't change what a transformer is, so the saved state decides where it can.
+            let is_on_feeder =
+                |at: &usize| was_feeder || (is_feeder && known.binary_search(at).is_err());
+            first.retain(|at| !(is_local(at) && is_on_feeder(at)));
+        }
+        first
     }
 
     /// With its taps held as saved, a set relies on a drop across the substation that they undo.
     /// So where tap changers feed the area, yet don't count as regulating, the settings must say so.
     pub fn check_unregulated(&self) -> Result<()> {
-        let (links, near) = (&self.circuit.links, self.high_side());
+        let near = self.high_side();
         let zone = self.first_level();
         let (changers, others): (Vec<_>, Vec<_>) = self
             .feeding(&zone)
@@ -205,10 +254,7 @@ impl<'a> Scene<'a> {
         let line = self
             .leaving(&near)
             .find(|it| it.1.equipment == Equipment::Other);
-        let leaders = self.circuit.busbars(
-            self.states,
-            &Vec::from_iter((0..links.len()).filter(|&at| self.is_switch(at))),
-        );
+        let leaders = self.busbars();
         let is_one_substation = others.is_empty()
             && (0..zone.len()).all(|node| near[node] || !(zone[node] && self.occupied[node]))
             && changers
