@@ -3,7 +3,7 @@
 After the backup, `t` reports that the hydro plant has gone to `u`. That file is saved and renamed. Later it reports
 a switch of its other tie. --control: the second file repeats the first's row.
 --disks: two disks are lost, in place of the restore, and the areas keep their `state` and restart.
---read-only: `t` can't write in its input folder.
+--read-only: `t` can't write in its input folder. With --emptied too, the second file has no row.
 --going-back: 0.4.0 runs until the backup, and again after it, by the changelog's steps.
 """
 
@@ -83,6 +83,10 @@ def check():
         x.stop(3)
     lines = ""
     for tie in "hydro", "shed":
+        if "--emptied" in argv and lines and not CONTROL:
+            x.deliver("t", "ties.csv", HEAD)
+            time.sleep(8)
+            break
         lines = lines * CONTROL + f"{iso(x.now())},{tie},u\n"
         if IS_READ_ONLY:
             x.deliver("t", "ties.csv", HEAD + lines)

@@ -164,10 +164,12 @@ impl Station {
                 }
                 self.past.note_orders(&record);
             }
-            Job::Receipt(others) => match super::receipts::file(&self.config.folder, &others) {
-                Ok(()) => self.past.keep_switches(Vec::new()),
-                Err(_) => self.past.keep_switches(others),
-            },
+            Job::Receipt { others, all } => {
+                match super::receipts::file(&self.config.folder, &others) {
+                    Ok(()) => self.past.keep_switches(Vec::new()),
+                    Err(_) => self.past.keep_switches(all),
+                }
+            }
             Job::JudgeAgain => self.folder.clone().reconsider(),
             Job::AskTime | Job::Switch(_) => unreachable!("it needs the registry"),
         }

@@ -99,8 +99,11 @@ pub enum Job {
     Save(Vec<Entry>, Box<Record>),
     /// Ends in [`Event::Switched`].
     Switch(super::Sending),
-    /// Renames `ties.csv`, and keeps these switches of other ties beside it.
-    Receipt(Vec<Switch>),
+    /// Renames `ties.csv`, and keeps the switches of `others` beside it. Failing that, it keeps `all` elsewhere.
+    Receipt {
+        others: Vec<Switch>,
+        all: Vec<Switch>,
+    },
     AskTime,
     JudgeAgain,
 }

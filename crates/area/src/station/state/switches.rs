@@ -189,9 +189,10 @@ impl State {
         {
             let is_in_file = |tie| own.rows.iter().any(|it| !it.is_receipt && it.tie == tie);
             let others = own.filed.values().filter(|it| !is_in_file(&*it.tie));
-            let others = Vec::from_iter(others.cloned());
-            own.recall(others.clone());
-            self.order(Job::Receipt(others));
+            let others = others.cloned().collect();
+            let all = Vec::from_iter(own.filed.values().cloned());
+            own.recall(all.clone());
+            self.order(Job::Receipt { others, all });
         }
     }
 
