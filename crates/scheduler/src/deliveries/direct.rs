@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use ledger::{InputFile, Inputs as Version};
+use protocol::Client;
 use protocol::calls::FileChange;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -30,7 +31,7 @@ struct Known {
     undone: BTreeMap<String, (u64, Option<String>)>,
 }
 
-fn is_direct(file: &InputFile) -> bool {
+pub fn is_direct(file: &InputFile) -> bool {
     file.by.starts_with(ledger::BY_ADMIN)
 }
 
@@ -140,10 +141,11 @@ impl Deliveries {
                 _ = changed.changed().await;
                 continue;
             };
-            let Ok(was_put_back) = self.was_put_back(name, file).await else {
+            let Ok(original) = put_back_from(&self.client, name, file).await else {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
+            let was_put_back = original.is_some();
             searched.insert(name.clone(), file.version);
             let undone = &mut self.direct.known().undone;
             let own = undone
@@ -154,28 +156,28 @@ impl Deliveries {
             self.desk().changed.send_if_modified(|()| was_put_back);
         }
     }
+}
 
-    async fn was_put_back(&self, name: &str, file: &InputFile) -> anyhow::Result<bool> {
-        let mut version = file.version;
-        for step in 0..MOST_LOOKED_BACK {
-            if version < 2 || is_direct(file) {
-                break;
-            }
-            let earlier = self
-                .client
-                .inputs_at(version - 1)
-                .await?
-                .files
-                .remove(name)
-                .unwrap_or_default();
-            if (earlier.digest, earlier.dated) == (file.digest, file.dated) {
-                return Ok(step > 0);
-            }
-            if !is_direct(&earlier) {
-                break;
-            }
-            version = earlier.version;
+/// The version that first had this file, if a scheduler put it back. Those in between were refused.
+pub async fn put_back_from(
+    client: &Client,
+    name: &str,
+    file: &InputFile,
+) -> anyhow::Result<Option<u64>> {
+    let mut version = file.version;
+    for step in 0..MOST_LOOKED_BACK {
+        if version < 2 || is_direct(file) {
+            break;
         }
-        Ok(false)
+        let earlier = client.inputs_at(version - 1).await?.files.remove(name);
+        let earlier = earlier.unwrap_or_default();
+        if (earlier.digest, earlier.dated) == (file.digest, file.dated) {
+            return Ok((step > 0).then_some(earlier.version));
+        }
+        if !is_direct(&earlier) {
+            break;
+        }
+        version = earlier.version;
     }
+    Ok(None)
 }

@@ -33,6 +33,7 @@ use crate::gate::RETRY_PAUSE;
 use crate::inputs::{CASE, InputReader, LISTS, OUTAGES};
 use crate::time::Time;
 pub use desk::{Desk, Shared, undated};
+pub(crate) use direct::{is_direct, put_back_from};
 use receipt::Receipt;
 use stored::{RECEIPTS, save};
 

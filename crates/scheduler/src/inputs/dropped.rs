@@ -9,12 +9,15 @@ use bytes::Bytes;
 use grid::table::{Cell, Writer};
 use grid::{Forecast, PERIOD};
 use jiff::Timestamp;
-use ledger::Cycle;
+use ledger::{Cycle, InputFile};
 use protocol::Client;
 use tokio::task::spawn_blocking;
 
-use super::profiles::{self, LOAD};
-use super::{Inputs, PROFILES};
+use super::{Inputs, PROFILES, profiles};
+use crate::deliveries::{is_direct, put_back_from};
+
+/// How many forecasts that start before the cycle are searched: a day of one for each cycle.
+const MOST_OLDER: usize = 96;
 
 impl Inputs {
     /// These inputs, which are that version, as the cycle's schedule uses them.
@@ -42,24 +45,27 @@ impl Inputs {
         let Some((own, file)) = own.zip(version.files.get(PROFILES)) else {
             return Ok(None);
         };
-        let (mut rows, mut since) = (Rows::new(own, start, periods), file.version);
         // One for an earlier cycle has dropped nothing of this one: it has run out.
-        let mut has_run_out = own.start < start;
-        while since > 1 && !has_run_out && !rows.is_whole() {
-            let file = client.inputs_at(since - 1).await?.files.remove(PROFILES);
-            let Some((digest, version)) = file.and_then(|it| Some((it.digest?, it.version))) else {
+        if own.start < start || !is_in_step(own, start) {
+            return Ok(None);
+        }
+        let (mut rows, mut file, mut older) = (Rows::new(own, start, periods), file.clone(), 0);
+        while !rows.is_whole() && older < MOST_OLDER {
+            // A forecast that can't be used still supersedes those before it.
+            let before = in_force_before(client, &file, start).await?;
+            let Some(before) = before.filter(|it| is_in_step(&it.1, start)) else {
                 break;
             };
-            since = version;
-            // An administrator's file is a version even if a scheduler then refused it.
-            if let Ok(earlier) = read(client.fetch(&[digest]).await?.concat().into()).await
-                && self.with(earlier.clone()).check_shares(start).is_ok()
-            {
-                rows.fill(&earlier);
-                has_run_out = earlier.start < start;
-            }
+            rows.fill(&before.1);
+            older += usize::from(before.1.start < start);
+            file = before.0;
         }
-        Ok(rows.into_csv())
+        let Some(bytes) = rows.into_csv() else {
+            return Ok(None);
+        };
+        // A column that no list named at the time was never checked.
+        let shares = self.with(read(bytes.clone()).await?).check_shares(start);
+        Ok(shares.is_ok().then_some(bytes))
     }
 
     fn with(&self, forecast: Arc<Forecast>) -> Self {
@@ -68,6 +74,39 @@ impl Inputs {
             ..self.clone()
         }
     }
+}
+
+/// The forecast that this one replaced, unless there was none, or the history leaves that in doubt.
+async fn in_force_before(
+    client: &Client,
+    file: &InputFile,
+    start: Timestamp,
+) -> anyhow::Result<Option<(InputFile, Arc<Forecast>)>> {
+    // The step from one that was put back is to its original, past all that were refused.
+    let original = put_back_from(client, PROFILES, file).await?;
+    let version = match original.unwrap_or(file.version - 1) {
+        0 => return Ok(None),
+        number => client.inputs_at(number).await?,
+    };
+    let file = version.files.get(PROFILES);
+    let Some((file, digest)) = file.and_then(|it| Some((it.clone(), it.digest?))) else {
+        return Ok(None);
+    };
+    let forecast = if is_direct(&file) && original.is_none() {
+        // It may have been replaced before a scheduler could undo it, so it must fit its own lists.
+        let files = client.fetch_inputs(&version).await?;
+        let then = spawn_blocking(move || Inputs::of(files)).await?.ok();
+        (then.filter(|it| it.check_shares(start).is_ok())).and_then(|it| it.forecast)
+    } else {
+        let bytes = client.fetch(&[digest]).await?.concat();
+        read(bytes.into()).await.ok()
+    };
+    Ok(forecast.map(|it| (file, it)))
+}
+
+/// Whether its rows begin when periods do.
+fn is_in_step(forecast: &Forecast, start: Timestamp) -> bool {
+    forecast.start.duration_since(start).as_nanos() % PERIOD.as_nanos() == 0
 }
 
 async fn read(bytes: Bytes) -> anyhow::Result<Arc<Forecast>> {
@@ -80,6 +119,8 @@ async fn read(bytes: Bytes) -> anyhow::Result<Arc<Forecast>> {
 struct Rows {
     start: Timestamp,
     periods: usize,
+    /// The periods that no forecast has had so far.
+    missing: Vec<usize>,
     profiles: BTreeMap<String, Vec<Option<f64>>>,
 }
 
@@ -90,34 +131,31 @@ impl Rows {
         let mut rows = Self {
             start,
             periods,
+            missing: (0..periods).collect(),
             profiles: names.map(|it| (it, vec![None; periods])).collect(),
         };
         rows.fill(own);
         rows
     }
 
+    /// A row comes whole from one forecast. A profile which that one lacks has no value there.
     fn fill(&mut self, forecast: &Forecast) {
-        for (name, values) in &mut self.profiles {
-            for (period, value) in (0..).zip(values).filter(|it| it.1.is_none()) {
-                let row = forecast.series(name, self.start + PERIOD * period, 1);
-                *value = row.ok().flatten().map(|it| it[0]);
+        self.missing.retain(|&period| {
+            let time = self.start + PERIOD * period as i32;
+            for (name, values) in &mut self.profiles {
+                let row = forecast.series(name, time, 1);
+                values[period] = row.ok().flatten().map(|it| it[0]);
             }
-        }
+            forecast.rows(time, 1).is_err()
+        });
     }
 
-    /// A profile that is new in the forecast in force is in no earlier one, so only `load` counts.
     fn is_whole(&self) -> bool {
-        (self.profiles.iter()).any(|it| Forecast::key(it.0) == LOAD && !it.1.contains(&None))
+        self.missing.is_empty()
     }
 
-    fn into_csv(mut self) -> Option<Bytes> {
+    fn into_csv(self) -> Option<Bytes> {
         self.is_whole().then_some(())?;
-        // A new profile that starts with the next cycle would otherwise cost every area this one.
-        for values in self.profiles.values_mut() {
-            if let [first @ None, second, ..] = &mut values[..] {
-                *first = *second;
-            }
-        }
         let names = self.profiles.keys().map(String::as_str);
         let header = Vec::from_iter(["time"].into_iter().chain(names));
         let mut csv = Writer::new(Vec::new(), &header).ok()?;
@@ -148,7 +186,7 @@ fn each_row_is_the_newest_forecasts_and_a_gap_is_no_value() {
     };
     assert_eq!(completed(1..5, 0..4, "load").unwrap(), [1.0, 2.0, 2.0, 2.0]);
     assert_eq!(completed(1..3, 0..4, "sun").unwrap(), [0.1, 0.2, 0.2, 0.1]);
-    assert_eq!(completed(1..5, 0..4, "new").unwrap(), [0.5; 4]);
+    assert_eq!(completed(1..5, 0..4, "new"), None);
     assert_eq!(completed(2..6, 0..4, "new"), None);
     assert_eq!(completed(1..5, 1..4, "load"), None);
 }
