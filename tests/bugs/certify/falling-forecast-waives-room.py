@@ -5,11 +5,10 @@ is read nearly empty, a lamp elsewhere doubles, and that forecast FALLS to 2.73 
 The load then takes 3 MW after all, which is within the error of both forecasts. With `--control` the forecast stays.
 """
 
-import time
-
-from harness import CONTROL, main, say
+from harness import CONTROL, main
 from harness.one_area import SETTINGS, Site
 from harness.plant import battery, flow
+from harness.revised import heal_and_watch
 
 
 def check():
@@ -30,13 +29,7 @@ def check():
     if not CONTROL:
         x.load[1] = 2.73
         x.forecast()
-    time.sleep(1)
-    x.links.heal()
-    verdict = x.verdict(cycle)
-    time.sleep(3)
-    rows = x.table("devices.csv")
-    say(rows[:6], x.results("t")[cycle])
-    given = sum(mw for period, name, mw in rows if (period, name) == (1, "near"))
+    verdict, given = heal_and_watch(x, cycle)
     worst = flow(3.0 - given)[1]
     return verdict != "passed" or worst < 1.001, (
         f"the result is {verdict}; devices.csv has {given} MW for period 1, so 3 MW loads the line to {worst:.0%}"

@@ -9,21 +9,14 @@ import time
 from harness import CONTROL, TOP, free_port, main
 from harness.bare import Bare
 from harness.keyring_steps import certify, key_of
+from harness.rehearsal import start_rehearsal
 
 
 def check():
     x = Bare()
     x.configure("console", f'state = "state"\nlisten = "127.0.0.1:{free_port()}"\n', "viewer:desk")
     x.flexgate("admin", "back-up", x.state(1), "backup")
-    spare = {n: f"127.0.0.1:{free_port()}" for n in x.members}
-    peers = ", ".join(f'{{ id = {n}, address = "{at}" }}' for n, at in spare.items())
-    for n, at in spare.items():
-        x.issue(10 + n, f"replica:{n}")
-        (x.folder(10 + n) / "config.toml").write_text(
-            f'id = {n}\nlisten = "{at}"\nstate = "state"\nidentity = "keys"\nreplicas = [{peers}]\n'
-        )
-        x.flexgate("admin", "restore", "backup", x.state(10 + n), "--rehearsal")
-        x.start(10 + n)
+    spare = start_rehearsal(x)
     config = TOP / "console/config.toml"
     live = config.read_text()
     x.point("console", list(spare.values()))

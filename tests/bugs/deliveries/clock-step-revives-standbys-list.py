@@ -10,17 +10,12 @@ import sys
 import time
 
 from harness import CONTROL, main
-from harness.pair import Pair
-from harness.plant import battery
+from harness.pair import running_on_two_batteries
 from harness.shims import shift_clock
 
 
 def check():
-    x = Pair([battery("x", 1.5, 4, 3), battery("y", 1.5, 4, 3)], load={0: 3.0})
-    x.read()
-    x.pass_gate(0)
-    x.go_to(0, 1)
-    x.read()
+    x = running_on_two_batteries()
     set_clocks = lambda seconds: [shift_clock(x, n, seconds) for n in x.members]
     x.fail("b")
     x.stop(*x.members)

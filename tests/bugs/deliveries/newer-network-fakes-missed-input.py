@@ -6,16 +6,11 @@ The standby has the newest of every file, so it must have outputs within 15 s. `
 import time
 
 from harness import CONTROL, cases, main, until
-from harness.pair import BOTH, Pair
-from harness.plant import battery
+from harness.pair import BOTH, running_on_two_batteries
 
 
 def check():
-    x = Pair([battery("x", 1.5, 4, 3), battery("y", 1.5, 4, 3)], load={0: 3.0})
-    x.read()
-    x.pass_gate(0)
-    x.go_to(0, 1)
-    x.read()
+    x = running_on_two_batteries()
     if not CONTROL:
         x.deliver("b", "network.m", cases.ONE_LINE.replace("0.002", "0.0021"))
     time.sleep(3)

@@ -9,35 +9,12 @@ import threading
 import time
 
 from harness import CONTROL, expect, iso, main, mounts, say
-from harness.hand import enrol
-from harness.one_area import Site
-from harness.plant import battery
+from harness.two_ties import TwoTies
 
 SECTION_MW = {"t1": 0.6, "t2": 0.1}
-# The sections' branches are so short that the plant may count their loads at bus 2.
-NETWORK = """function mpc = t
-mpc.version = '2';
-mpc.baseMVA = 1;
-mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 20 1 1.1 0.9; 3 1 0.6 0 0 0 1 1 0 20 1 1.1 0.9; 4 1 0.1 0 0 0 1 1 0 20 1 1.1 0.9];
-mpc.gen = [1 0 0 999 -999 1 1 1 999 -999];
-mpc.branch = [1 2 0.001 0.002 0 2 0 0 0 0 1 -360 360; 2 3 0.0001 0.0002 0 2 0 0 0 0 0 -360 360; 2 4 0.0001 0.0002 0 2 0 0 0 0 0 -360 360];
-"""
-
-
-class Tied(Site):
-    def flexgate(self, *words, **options):
-        sections = [f"--section={tie}={mw},0" for tie, mw in SECTION_MW.items()]
-        done = super().flexgate(*words, *sections * ("apply" in words), **options)
-        if "enrol" in words:
-            enrol(self, "n", 0.7, 0, most=20)
-            for tie in SECTION_MW:
-                self.flexgate("admin", "add-tie", tie, "--feeder", "n", "--neighbour", "t")
-        return done
 
 
 def prepare(x):
-    x.deliver("area", "network.m", NETWORK)
-    x.deliver("scheduler", "interfaces.csv", "area,bus\nt,2\nn,2\n")
     mounts.small_disk(x.state("area"), "16m")
 
 
@@ -53,8 +30,7 @@ def keep_full(filler, is_full):
 
 
 def check():
-    ties = 'ties = [{ tie = "t1", branch = 2 }, { tie = "t2", branch = 3 }]'
-    x = Tied([battery("x", 1.5, 4, 3)], {0: 2.5}, area_config=ties, prepare=prepare)
+    x = TwoTies(SECTION_MW, {0: 2.5}, prepare)
     x.links.cut(["area"], x.members)
     filler, is_full = x.state("area") / "filler", threading.Event()
     if not CONTROL:

@@ -46,12 +46,7 @@ def check():
         else:
             room.start("t")
     time.sleep(12)
-    for minute in 5, 10:
-        room.jump_to(room.first + 60 * minute)
-        time.sleep(5)
-    cycle = room.gate()
-    result = room.expect("a result", lambda: room.results("t").get(cycle))
-    time.sleep(3)
+    result = room.next_result(5, 10)
     told = sum(
         float(it["p_mw"]) / 4
         for it in rows_if_any(TOP / active / "state/outputs/now.csv")

@@ -37,12 +37,7 @@ def check():
     if CONTROL:
         gateway.master.port = free_port()
         gateway.master.wire.close()
-    for minute in 1, 5, 10:
-        room.jump_to(room.first + 60 * minute)
-        time.sleep(5)
-    cycle = room.gate()
-    result = room.expect("a result", lambda: room.results("t").get(cycle))
-    time.sleep(3)
+    result = room.next_result(1, 5, 10)
     told = sum(
         float(it["p_mw"]) / 4
         for it in rows_if_any(TOP / "t/state/outputs/now.csv")

@@ -14,7 +14,7 @@ from contextlib import suppress
 
 from harness import FLEXGATE, PERIOD_S, TOP, cases, free_port, iso, say, until
 from harness.one_area import SETTINGS, Site
-from harness.plant import Plant
+from harness.plant import Plant, battery
 from harness.registry import Registry
 
 BOTH = ("a", "b")
@@ -172,3 +172,13 @@ class Pair(Site):
         say(
             f"{what}: {self.plant.followed} tells {self.plant.told(period)}, the line is at {self.loading():.0%}"
         )
+
+
+def running_on_two_batteries(peak=0):
+    """A minute into period 0. In the period `peak`, the line needs battery x or y."""
+    x = Pair([battery("x", 1.5, 4, 3), battery("y", 1.5, 4, 3)], load={peak: 3.0})
+    x.read()
+    x.pass_gate(0)
+    x.go_to(0, 1)
+    x.read()
+    return x

@@ -2,8 +2,9 @@
 
 import shutil
 import signal
+import time
 
-from harness import TOP, Stuck, free_port, iso
+from harness import TOP, Stuck, expect, free_port, iso
 from harness.books import Paid
 
 COPIES = "area", "twin"
@@ -36,3 +37,16 @@ class Twins(Paid):
             self.expect(f"{name}'s port", lambda name=name: self.health(name)[0])
             if (answer := self.put(name, "meter.csv", text, 20))[0] != 200:
                 raise Stuck(f"PUT meter.csv at {name} answered {answer}")
+
+    def overrule_right_row(self):
+        """The active copy gets period 0's mean, and the standby then a wrong one. Returns the right one and its payment."""
+        right = self.asked(self.pass_gate(0))[0]
+        self.gate(1)
+        self.go_to(1, 2)
+        line, current = lambda: self.statement()[0], (self.at(1, 2), right)
+        self.give(["area"], (self.at(1), right), current)
+        due = self.expect("a payment", lambda: float(line()["payment"] or 0))
+        time.sleep(3)
+        self.give(["twin"], (self.at(1), 1.1), current)
+        expect("the standby's row", lambda: float(line()["metered_mw"]) == 1.1, 45)
+        return right, due

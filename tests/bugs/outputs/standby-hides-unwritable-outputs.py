@@ -7,16 +7,11 @@ import shutil
 import time
 
 from harness import CONTROL, TOP, main
-from harness.pair import Pair
-from harness.plant import battery
+from harness.pair import running_on_two_batteries
 
 
 def check():
-    x = Pair([battery("x", 1.5, 4, 3), battery("y", 1.5, 4, 3)], load={0: 3.0})
-    x.read()
-    x.pass_gate(0)
-    x.go_to(0, 1)
-    x.read()
+    x = running_on_two_batteries()
     if not CONTROL:
         shutil.rmtree(TOP / "b/t/state/outputs")
         (TOP / "b/t/state/outputs").touch()

@@ -8,16 +8,11 @@ import time
 
 from harness import CONTROL, iso, main, until
 from harness.formats import meter_text
-from harness.pair import Pair
-from harness.plant import battery
+from harness.pair import running_on_two_batteries
 
 
 def check():
-    x = Pair([battery("x", 1.5, 4, 3), battery("y", 1.5, 4, 3)], load={1: 3.0})
-    x.read()
-    x.pass_gate(0)
-    x.go_to(0, 1)
-    x.read()
+    x = running_on_two_batteries(peak=1)
     if not CONTROL:
         x.links.cut(["a"], ["b"])
     # A fallback that the line can't carry.

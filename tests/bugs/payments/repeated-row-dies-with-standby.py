@@ -9,21 +9,14 @@ With --control the row's figure is 1 W higher.
 import sys
 import time
 
-from harness import CONTROL, expect, main, until
+from harness import CONTROL, main, until
 from harness.twins import Twins
 
 
 def check():
     site = Twins()
-    right = site.asked(site.pass_gate(0))[0]
-    site.gate(1)
-    site.go_to(1, 2)
-    line, current = lambda: site.statement()[0], (site.at(1, 2), right)
-    site.give(["area"], (site.at(1), right), current)
-    due = site.expect("a payment", lambda: float(line()["payment"] or 0))
-    time.sleep(3)
-    site.give(["twin"], (site.at(1), 1.1), current)
-    expect("the standby's row", lambda: float(line()["metered_mw"]) == 1.1, 45)
+    right, due = site.overrule_right_row()
+    line = lambda: site.statement()[0]
     site.give(["area"], (site.at(1), right + 1e-6 * CONTROL), (int(site.now()), right))
     if "--restart" in sys.argv:
         time.sleep(1)

@@ -7,7 +7,8 @@ cycle 2 again. --control: the copy has no store.
 import shutil
 import time
 
-from harness import CONTROL, TOP, free_port, main
+from harness import CONTROL, TOP, main
+from harness.rehearsal import start_rehearsal
 from harness.upkeep import Upkeep
 
 
@@ -29,15 +30,7 @@ def check():
         time.sleep(8)
 
     let_store("a001")
-    spare = {n: f"127.0.0.1:{free_port()}" for n in x.members}
-    peers = ", ".join(f'{{ id = {n}, address = "{at}" }}' for n, at in spare.items())
-    for n, at in spare.items():
-        x.issue(10 + n, f"replica:{n}")
-        (x.folder(10 + n) / "config.toml").write_text(
-            f'id = {n}\nlisten = "{at}"\nstate = "state"\nidentity = "keys"\nreplicas = [{peers}]\n'
-        )
-        x.flexgate("admin", "restore", "backup", x.state(10 + n), "--rehearsal")
-        x.start(10 + n)
+    spare = start_rehearsal(x)
     for live, more in ("a001", "" if CONTROL else store), ("scheduler-1", ""):
         shutil.copytree(
             TOP / live, TOP / f"{live}r", ignore=shutil.ignore_patterns("state", "archive")

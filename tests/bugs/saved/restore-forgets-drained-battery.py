@@ -13,6 +13,7 @@ from sys import argv
 from harness import CONTROL, FLEXGATE, TOP, main, processes, unix
 from harness.last_release import last_release
 from harness.one_area import Site
+from harness.overdraft import judge_overdraft
 from harness.plant import battery
 
 BACK = "--back" in argv
@@ -57,20 +58,7 @@ def check():
     x.load[4] = 3.2
     x.forecast()
     x.read() if BACK else x.read_meter()
-    x.wait_for_summary(must=False)
-    cycle = x.gate(4)
-    verdict = x.verdict(cycle)
-    time.sleep(1)
-    basis = "a summary" if x.on_summary(cycle) else "fallback"
-    short = x.plant.overdraft(4)
-    x.go_to(4, 0)
-    held, asked = sum(x.plant.energy.values()), sum(it.real for it in x.orders(4).values()) / 4
-    x.send("scheduler", signal.SIGSTOP)  # So that the period can be watched to its end.
-    x.go_to(4, 14.5)
-    return short < 0.005, (
-        f"{verdict} on {basis}: the outputs ask {asked:.3f} MWh of a battery that holds {held:.3f}; "
-        f"line at {x.loading():.0%} late in the period, alarm: {x.status('area')['alarm']}"
-    )
+    return judge_overdraft(x, 4)
 
 
 main(check)
