@@ -11,4 +11,4 @@
 | A heartbeat at a follower may lose to a claim in the same round | True, by reading, and only after 8 s of silence. The takeover was then due anyway, and the old copy is displaced as by any other |
 | A scheduler's renumbered list that comes before its case stays in force if the case is refused | True, and it was silent. The list was acknowledged and may be a real move, so it stays. The refusal and an alarm now say so, until either file is delivered again or that scheduler restarts. `a_list_that_went_ahead_of_a_refused_case_raises_an_alarm_until_either_is_mended` shows it |
 | Two forecasts that are written in place between two looks pass for one | True: a case of [queued-forecasts-pass-for-one](bugs/queued-forecasts-pass-for-one.md) |
-| A former list with an old date is dropped if it reaches only a stopped standby, within 10 s of its whole folder | True on the real programs: its successor ran at 124%, with no alarm. That sender breaks the manual twice, which asks for both copies and the date of delivery. With that date the list counts, at 97%. An old file with an old date is what a restore brings |
+| A former list with an old date is dropped if it reaches only a stopped standby, within 10 s of its whole folder | True on the real programs: its successor ran at 124%, with no alarm. That sender breaks the manual twice, which asks for both copies and the date of delivery. With that date the list counts, at 97%. An old file with an old date is what a restore brings: [restored-standby-drops-old-dated-list](bugs/restored-standby-drops-old-dated-list.md) |

@@ -14,5 +14,5 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Deliveries | With wrong clocks and `trial = true`, a load left two ties disputed | Seen once |
 | Scheduler | With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
-| Optimiser | On `case179_goc`, one trip that overloads a branch is [still said to leave no power flow](bugs/trip-gets-false-power-flow.md). On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once each |
+| Optimiser | On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once |
 | | The topologies take memory for each contingency, island and distinct set of outages | Reading |

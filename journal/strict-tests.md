@@ -32,6 +32,15 @@ The old scenario of a power cut on slow disks still runs on sound code.
 | easier-workloads | The old lattice keeps its 0.85, and is back beside the new one. The old slope **fails**: halving it had hidden [steep-curve-refused-under-error](bugs/steep-curve-refused-under-error.md) |
 | fixes-without-tests | `handover-fails-after-move`, `lost-standby-still-counted`, `play-keeps-last-misfit` and half of `slight-lack-of-reserve-stands` have tests that fail with the fix taken out. On 120 small grids with tight ramps, the last made no difference to security. We found no area that shows `verifier-refuses-play`, and sought none for `rigid-line-collapses-period` |
 
+## The prover's limits
+
+`crates/certificate/src/physics/tests/limits.rs` changed when the prover began to try more proofs twice. A model developer who didn't write it compared its form at `745b2cbc` with that at `215113ca`, by reading alone. It is as strict:
+
+- The 912 cases, their seed, the blends, the tolerance and the need for over 40 limits of each kind are the same. Second tries draw on another generator and are counted apart, so they can't shift the cases or fill the count.
+- A case is skipped only if its witnesses, as they stand, have no proof. Those were skipped before too. After that, a failure of the prover or the reference now fails the test.
+- Each first try is held to the same quadratics as before.
+- One thing differs. A second try's pulls are held to the reference at the halfway witnesses, not to the first witnesses' looser bounds. That is what such a proof claims. The test moves those witnesses itself, with the same tolerance, but asks for only one such limit of each kind.
+
 ## The scripts of earlier rounds
 
 On `124bf61d`, all 20 cases of the faults of `59979ae` hold, and 231 of the 242 for the bugs of `0e0760a`. None of the other eleven held on 0.4.0. We found no regression.

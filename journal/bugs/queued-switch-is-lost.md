@@ -9,5 +9,5 @@ State: open. Rank 1.
   After a loss, each tie that the next file lacks is in doubt, and the area holds until a file has a row for it (`state/losses.rs`). The record keeps that, for a restart or a successor.
 - **Cost:** A new kind of journal entry, written only after a loss. A fanotify group, and up to 64 open drafts. A sender of single switches may be asked for a tie that had not switched.
 - **Left:** A stopped area. One file and two leave the same folder, and there is no earlier `ties.csv` to keep a hard link to. To hold after any file that lacks a tie would stop the area for one switch over a restart. The same goes for a folder with no listener.
-  A sender that has been repeating its rows is taken to send whole files. If it then sends a tie's first switch alone, and that file is lost, nothing is asked.
-- **Test:** `tests/bugs/deliveries/queued-switch-is-lost.py`, also with `--paused` and `--elsewhere`, and `crates/area/src/station/tests/losses.rs`. With `--stopped` it is an expected failure.
+  A sender that has been repeating its rows is taken to send whole files. If it then sends a tie's first switch alone, and that file is lost, nothing is asked: the registry keeps the old feeder, and `/health` answers 200.
+- **Test:** `tests/bugs/deliveries/queued-switch-is-lost.py`, also with `--paused` and `--elsewhere`, and `crates/area/src/station/tests/losses.rs`. With `--stopped`, or `--paused --repeating`, it is an expected failure.

@@ -3,6 +3,8 @@
 Each of five stores has its own `charge.csv`, and all are renamed in at once. Every store is now empty, so none may be told to
 give power. With `--control` the files are 50 ms apart.
 With `--paused` or `--stopped` the area is so meanwhile, except in the control.
+With `--charger`, a stopped area gets a file that reads a charger at the end of its leeway, and then one with every battery.
+No schedule may put the charger further behind. In its control the second file has the charger's row too.
 """
 
 import signal
@@ -50,4 +52,27 @@ def check():
     )
 
 
-main(check)
+def check_charger():
+    cars = dict(id="cars", kind="charger", p_mw=1, e_mwh=0.25, soc=0, profile="half")
+    # The line carries 2 MW, so the vehicles would have to wait.
+    x = Site([cars, battery("a", 0.01, 1, 0.5)], {0: 1.9})
+    time.sleep(2)
+    x.stop("area", how=signal.SIGTERM)
+    spent = {"cars": -0.25}
+    for held in spent, {"a": 0.5} | (spent if CONTROL else {}):
+        x.deliver("area", "charge.csv", charge_text(iso(round(x.now(), 3)), held))
+        time.sleep(0.5)
+    x.start("area")
+    x.expect("its start", lambda: x.view("t").status.incarnation > 1)
+    time.sleep(3)
+    x.wait_for_summary(must=False)
+    verdict = x.verdict(x.gate(0))
+    behind = 0.25 + (0.5 + x.orders(0).get("cars", -0.5).real) / 4
+    status = x.status("area")
+    return behind < 0.251, (
+        f"{verdict}; the charger ends {behind:.3f} MWh behind, of 0.25; alarm {status['alarm']}"
+        f"; warnings {list(status['warnings'])}"
+    )
+
+
+main(check_charger if "--charger" in sys.argv else check)

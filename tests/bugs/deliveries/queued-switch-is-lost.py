@@ -4,6 +4,7 @@ Two ties switch, each in a `ties.csv` of its own, and those are renamed in one s
 six times. The registry must get every switch. With `--control` the files are 50 ms apart.
 With `--paused` or `--stopped` the area is so meanwhile, except in the control. It may then ask for the lost switch, and one
 delivery must do. With `--elsewhere` the files come from another folder.
+With `--repeating` the sender has been repeating its file, which has no rows while no tie has switched.
 """
 
 import ctypes
@@ -13,35 +14,10 @@ import sys
 import time
 
 from harness import CONTROL, Stuck, iso, main, until
-from harness.hand import enrol
-from harness.one_area import Site
-from harness.plant import battery
+from harness.two_ties import TwoTies
 
 PAUSED, STOPPED = (it in sys.argv and not CONTROL for it in ("--paused", "--stopped"))
 TIES = "t1", "t2"
-NETWORK = """function mpc = t
-mpc.version = '2';
-mpc.baseMVA = 1;
-mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 20 1 1.1 0.9; 3 1 0.3 0 0 0 1 1 0 20 1 1.1 0.9; 4 1 0.3 0 0 0 1 1 0 20 1 1.1 0.9];
-mpc.gen = [1 0 0 999 -999 1 1 1 999 -999];
-mpc.branch = [1 2 0.001 0.002 0 2 0 0 0 0 1 -360 360; 2 3 0.0001 0.0002 0 2 0 0 0 0 0 -360 360; 2 4 0.0001 0.0002 0 2 0 0 0 0 0 -360 360];
-"""
-
-
-class Tied(Site):
-    def flexgate(self, *words, **options):
-        sections = [f"--section={tie}=0.3,0" for tie in TIES]
-        done = super().flexgate(*words, *sections * ("apply" in words), **options)
-        if "enrol" in words:
-            enrol(self, "n", 0.6, 0, most=20)
-            for tie in TIES:
-                self.flexgate("admin", "add-tie", tie, "--feeder", "n", "--neighbour", "t")
-        return done
-
-
-def prepare(x):
-    x.deliver("area", "network.m", NETWORK)
-    x.deliver("scheduler", "interfaces.csv", "area,bus\nt,2\nn,2\n")
 
 
 def has_fanotify(folder):
@@ -51,8 +27,10 @@ def has_fanotify(folder):
 
 
 def check():
-    ties = 'ties = [{ tie = "t1", branch = 2 }, { tie = "t2", branch = 3 }]'
-    x = Tied([battery("x", 1.5, 4, 3)], area_config=ties, prepare=prepare)
+    x = TwoTies(dict.fromkeys(TIES, 0.3))
+    for _ in range(2 * ("--repeating" in sys.argv)):
+        x.deliver("area", "ties.csv", "time,tie,feeder\n")
+        time.sleep(3)
     staging = folder = x.folder("area") / "input"
     if "--elsewhere" in sys.argv:
         staging = folder.parent
