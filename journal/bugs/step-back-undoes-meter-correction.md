@@ -3,6 +3,7 @@
 State: open. Rank 1.
 
 - **Found by:** a model, by reading. A model developer reproduced it.
+  A model tester found it too, with no copy cut off: the replicas' clocks went back 2 minutes, and a correction that the standby took 65 s later was lost, in 3 of 3 runs. That tester's load with wrong clocks lost the last correction of 6 of 144 periods.
 - **How it showed:** Every clock was 45 s fast, and a cut-off copy got a wrong mean. The clocks were put right, and within those 45 s the other copy got the correction. The period was paid 0 in place of 4.
 - **Cause:** Two copies' deliveries are ordered by the registry's time alone, which goes back with most replicas' clocks. [A reboot](reboot-undoes-meter-correction.md) can do the same.
 - **Fix:** We built [three](../alternatives/meter-step-back.patch) that change no format, and kept none. Each misorders a case that holds today.

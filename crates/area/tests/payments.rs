@@ -417,6 +417,29 @@ fn a_restart_sends_a_growing_file_again_only_once() {
 }
 
 #[test]
+fn a_long_files_repeats_go_once_after_a_restart_whether_or_not_it_comes_again() {
+    for (pause, comes_again) in [(900, true), (6000, false)] {
+        let mut world = World::new();
+        let rows = Vec::from_iter((1..=8000).map(|it| (it, 1.0)));
+        for now in [8000, 8010] {
+            world.now = now;
+            world.deliver(0, &rows);
+            world.send(0);
+        }
+        let before = world.sent;
+        world.copies[0].lose_power();
+        world.send(0);
+        world.now += pause;
+        world.send(0);
+        if comes_again {
+            world.deliver(0, &rows);
+            world.send(0);
+        }
+        assert_eq!(world.sent - before, rows.len());
+    }
+}
+
+#[test]
 fn a_file_of_the_last_few_rows_costs_each_twice_at_most() {
     for (length, most) in [(1, 361), (30, 721)] {
         let mut world = World::new();

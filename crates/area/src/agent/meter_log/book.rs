@@ -196,7 +196,10 @@ impl Book {
 
     /// While the copies are in step, each sees the other's files, so a repeat can wait.
     fn renew(&mut self, now: Tick) {
-        if now.steady >= *self.started.get_or_insert(now.steady) + NEXT_FILE {
+        // Many wait longer, since to send them twice would use up the writes that a correction needs.
+        let beyond = (self.inherited.as_ref()).map_or(0, |it| it.0.len().saturating_sub(BATCH));
+        let wait = NEXT_FILE + PER_REPEAT * beyond as i32;
+        if now.steady >= *self.started.get_or_insert(now.steady) + wait {
             self.take_inherited();
         }
         let is_due = self.is_apart && self.spent_until <= now.steady + PER_REPEAT * BATCH as i32;
