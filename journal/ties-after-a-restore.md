@@ -32,7 +32,7 @@ The wait for a result [didn't cover them](bugs/restored-area-resumes-on-old-tie.
 | Show the tie as disputed at once | Neither neighbour could make the summary that confirms it |
 | Only a start waits, before it resumes a schedule | A running area [turns back too](bugs/override-turns-running-area-back.md) |
 | Every area holds on the finding | An override that lost nothing would cost running neighbours their outputs until the next gate |
-| An area holds unless it has run on with unchanged ties | Built. One that never heard of the lost switch is told by a leap of its revision, once the neighbour is found silent |
+| An area holds unless it has run on with unchanged ties | Built. One that never heard of the lost switch is told by a leap of its revision, once the neighbour is found silent or [has no summary](bugs/override-keeps-outputs-past-waiting-standby.md) |
 
 ## A trap
 

@@ -237,11 +237,16 @@ impl Ledger {
             true => (FallbackReason::Uncertified, "has no summary"),
             false => (FallbackReason::Withdrawn, "withdrew its summary"),
         };
+        let gives_up = withdraw.uncertified && area.stale != Some(reason);
         if !Bug::WithdrawalIgnored.is_planted() {
             area.stale = Some(reason);
         }
         let detail = format!("{what}: {}", withdraw.cause);
         area.tell(&withdraw.stamp.area, step, EventKind::Withdrew, detail);
+        // A copy that can't vouch for its ties isn't silent. Once only, or two neighbours would wake each other for ever.
+        if gives_up {
+            self.warn_neighbours_that(&withdraw.stamp.area, what, step);
+        }
         Ok(Reply::Done)
     }
 

@@ -70,13 +70,16 @@ impl Ledger {
 
     /// An area that runs repeats a lost switch at once, so a neighbour that runs needn't hold. A silent one can't.
     pub(crate) fn warn_neighbours(&mut self, area: &str, step: &mut Step) {
-        if self.presence(area).silent_since.is_none() {
-            return;
+        if self.presence(area).silent_since.is_some() {
+            self.warn_neighbours_that(area, "is silent", step);
         }
+    }
+
+    pub(crate) fn warn_neighbours_that(&mut self, area: &str, what: &str, step: &mut Step) {
         let ties = (self.ties_of(area)).map(|(id, tie)| (id.clone(), tie.other(area).to_owned()));
         let waiting = ties.filter(|(id, other)| self.unconfirmed_by_neighbour(other, id).is_some());
         for (id, other) in Vec::from_iter(waiting) {
-            let detail = format!("{area} is silent, and has yet to confirm tie {id}");
+            let detail = format!("{area} {what}, and has yet to confirm tie {id}");
             let entry = self.areas.get_mut(&other).expect("it is enrolled");
             entry.ties_revision += REVISIONS_SKIPPED;
             entry.revise_ties(&other, step, detail);

@@ -24,6 +24,21 @@ class Tied(Room):
             self.deliver(area, "charge.csv", charge_text(iso(self.now()), {"store": 20}))
         self.start(*areas)
 
+    def start_with_spare(self):
+        """Starts both areas, and a standby for `u`."""
+        self.add_standby("u", "spare")
+        config = TOP / "spare/config.toml"
+        config.write_text(self.listeners("spare") + config.read_text().split("\n", 2)[2])
+        self.start_areas("t", "u")
+        self.wait_for_summaries()
+        self.start_areas("spare")
+
+        def is_in_step():
+            status = self.status("spare")
+            return status["waiting"] and "standby" not in status["warnings"]
+
+        self.expect("the standby", is_in_step)
+
     def pass_two_gates(self):
         for _ in range(2):
             self.wait_for_summaries()

@@ -1,10 +1,13 @@
 """B4, B11, docs/operations.md: after a restore, "an area with a tie has no outputs until its neighbour runs too".
 
 The backup holds passed schedules that are still in force. The forecast is too short for a summary, so the registry
-has none to refuse. --control: the tie never switches.
+has none to refuse. --full: it is long enough. --control: the tie never switches.
 """
 
-from harness import CONTROL, TOP, main, until
+import time
+from sys import argv
+
+from harness import CONTROL, TOP, main
 from harness.formats import rows_if_any
 from harness.tied import Tied
 
@@ -18,12 +21,16 @@ def check():
     if not CONTROL:
         x.take_hydro("u")
     x.restore_all()
-    lines = (TOP / "t/input/profiles.csv").read_text().splitlines(True)
-    x.deliver("t", "profiles.csv", "".join(lines[:5]))
+    if "--full" not in argv:
+        lines = (TOP / "t/input/profiles.csv").read_text().splitlines(True)
+        x.deliver("t", "profiles.csv", "".join(lines[:5]))
     x.start_areas("t")
     x.expect("the area", lambda: x.view("t").status.incarnation > 1)
-    if until(lambda: x.load("now.csv", has_hydro=CONTROL) > 1.02, 10):
-        return False, f"line at {x.load('now.csv', has_hydro=CONTROL):.0%}"
+    end = time.monotonic() + 16
+    while time.monotonic() < end:
+        if (load := x.load("now.csv", has_hydro=CONTROL)) > 1.02:
+            return False, f"line at {load:.0%}"
+        time.sleep(0.005)  # A refused summary soon withdraws them.
     x.start_areas("u")
     x.expect("its outputs", lambda: rows_if_any(x.state("t") / "outputs/now.csv"))
     load = x.load("now.csv", has_hydro=CONTROL)

@@ -11,23 +11,13 @@ from harness.tied import Tied
 
 def check():
     x = Tied()
-    x.add_standby("u", "spare")
-    config = TOP / "spare/config.toml"
-    config.write_text(x.listeners("spare") + config.read_text().split("\n", 2)[2])
-    x.start_areas("t", "u")
-    x.wait_for_summaries()
-    x.start_areas("spare")
-
-    def is_in_step():
-        status = x.status("spare")
-        return status["waiting"] and "standby" not in status["warnings"]
+    x.start_with_spare()
 
     def deliver_again():
         time.sleep(3)
         for copy in "u", "spare":
             x.deliver(copy, "profiles.csv", (TOP / "t/input/profiles.csv").read_text())
 
-    x.expect("the standby", is_in_step)
     time.sleep(3)
     x.flexgate("admin", "back-up", x.state(x.leader()), "backup")
     x.stop("spare")

@@ -342,7 +342,9 @@ impl<S: Site> Work<'_, S> {
         // If this summary goes stale, the area must not fall back on an exchange from before it.
         self.agent.declare_newest().await?;
         // A proof must be kept once it may have been sent, so none is saved that can't be.
-        if self.agent.view().cycle.closed_at.is_some() {
+        // But one that comes too late still confirms the ties, and a neighbour's outputs may wait for that.
+        let view = self.agent.view();
+        if view.cycle.closed_at.is_some() && !view.has_tie_to_confirm() {
             return pending().await;
         }
         let mut submission = Submission {

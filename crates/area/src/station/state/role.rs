@@ -98,6 +98,7 @@ impl State {
 
     pub(super) fn stand_by(&mut self, cause: String) {
         if self.role.standby.replace(cause).is_none() {
+            self.role.may_lack_switches |= self.role.is_paired && self.role.is_confirmed;
             (self.role.is_confirmed, self.role.resume_at) = (false, None);
             (self.heard, self.failed) = (None, None);
             self.unused.clear();
@@ -119,6 +120,8 @@ impl State {
         self.queue_own_switches();
         self.switching.resume(&self.record);
         if self.role.was_mirrored {
+            // The other may have run on after it last shipped its record.
+            self.role.may_lack_switches = true;
             self.begin_forecasts();
         }
         self.replay_backlog();
