@@ -12,21 +12,22 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | bug | rank | state |
 | --- | --- | --- |
 | [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | open |
+| [one-fast-replica-undoes-correction](one-fast-replica-undoes-correction.md) | 1 | open |
 | [queued-forecasts-pass-for-one](queued-forecasts-pass-for-one.md) | 1 | open |
 | [queued-readings-are-lost](queued-readings-are-lost.md) | 1 | open |
 | [queued-switch-is-lost](queued-switch-is-lost.md) | 1 | open |
-| [repeated-row-dies-with-restart](repeated-row-dies-with-restart.md) | 1 | open |
+| [reboot-undoes-meter-correction](reboot-undoes-meter-correction.md) | 1 | open |
 | [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | open |
-| [restored-area-resumes-on-old-tie](restored-area-resumes-on-old-tie.md) | 1 | open |
-| [abandoned-put-undoes-switch](abandoned-put-undoes-switch.md) | 2 | open |
+| [restored-standby-drops-old-dated-list](restored-standby-drops-old-dated-list.md) | 1 | open |
+| [step-back-undoes-meter-correction](step-back-undoes-meter-correction.md) | 1 | open |
+| [backup-of-ca-locks-out](backup-of-ca-locks-out.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 2 | open |
-| [later-outputs-outlast-their-charge](later-outputs-outlast-their-charge.md) | 2 | open |
 | [lower-ratings-called-renumbering](lower-ratings-called-renumbering.md) | 2 | open |
 | [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | open |
 | [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | open |
 | [slow-restore-holds-successor](slow-restore-holds-successor.md) | 2 | open |
-| [unlike-plants-trade-ids](unlike-plants-trade-ids.md) | 2 | open |
+| [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | open |
 | [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
@@ -34,10 +35,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [moved-gateway-cant-go-back-to-files](moved-gateway-cant-go-back-to-files.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
-| [new-store-called-damaged](new-store-called-damaged.md) | 3 | open |
-| [old-count-silences-live-area](old-count-silences-live-area.md) | 3 | open |
 | [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
+| [restore-disputes-agreed-tie](restore-disputes-agreed-tie.md) | 3 | open |
 | [steep-curve-refused-under-error](steep-curve-refused-under-error.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
@@ -62,6 +62,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [band-ends-pass-exchange-limit](band-ends-pass-exchange-limit.md) | 1 | fixed |
 | [blocked-controller](blocked-controller.md) | 1 | fixed |
 | [bus-number-follows-open-line](bus-number-follows-open-line.md) | 1 | fixed |
+| [busy-feed-starves-solve](busy-feed-starves-solve.md) | 1 | fixed |
 | [buyer-rewrites-sellers-payments](buyer-rewrites-sellers-payments.md) | 1 | fixed |
 | [capacitor-widens-step](capacitor-widens-step.md) | 1 | fixed |
 | [cgmes-seasonal-ratings-dropped](cgmes-seasonal-ratings-dropped.md) | 1 | fixed |
@@ -97,6 +98,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [curve-ignores-scaling-series](curve-ignores-scaling-series.md) | 1 | fixed |
 | [curve-lowers-least-output](curve-lowers-least-output.md) | 1 | fixed |
 | [curve-peak-passes-unseen](curve-peak-passes-unseen.md) | 1 | fixed |
+| [cut-off-standby-confirms-old-tie](cut-off-standby-confirms-old-tie.md) | 1 | fixed |
 | [cut-settings-lose-limit](cut-settings-lose-limit.md) | 1 | fixed |
 | [damaged-pack-replaces-archived](damaged-pack-replaces-archived.md) | 1 | fixed |
 | [damaged-pages-replace-standbys](damaged-pages-replace-standbys.md) | 1 | fixed |
@@ -125,6 +127,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [export-over-restart-drops-correction](export-over-restart-drops-correction.md) | 1 | fixed |
 | [failed-log-line-blinds-area](failed-log-line-blinds-area.md) | 1 | fixed |
 | [failed-read-never-retried](failed-read-never-retried.md) | 1 | fixed |
+| [failed-revoke-leaves-note](failed-revoke-leaves-note.md) | 1 | fixed |
 | [failed-sync-counts-as-saved](failed-sync-counts-as-saved.md) | 1 | fixed |
 | [fan-in-starves-schedulers](fan-in-starves-schedulers.md) | 1 | fixed |
 | [fast-clock-outranks-newer-input](fast-clock-outranks-newer-input.md) | 1 | fixed |
@@ -156,6 +159,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [gateway-revives-missed-list](gateway-revives-missed-list.md) | 1 | fixed |
 | [generator-out-no-schedule](generator-out-no-schedule.md) | 1 | fixed |
 | [going-back-forgets-open-breaker](going-back-forgets-open-breaker.md) | 1 | fixed |
+| [going-back-forgets-tie](going-back-forgets-tie.md) | 1 | fixed |
 | [grown-cluster-forks](grown-cluster-forks.md) | 1 | fixed |
 | [grown-from-one-rolls-back](grown-from-one-rolls-back.md) | 1 | fixed |
 | [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | fixed |
@@ -191,6 +195,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-order](late-order.md) | 1 | fixed |
 | [late-pass-counts-whole-period](late-pass-counts-whole-period.md) | 1 | fixed |
 | [late-reading-overfills-account](late-reading-overfills-account.md) | 1 | fixed |
+| [late-reading-unpays-own-period](late-reading-unpays-own-period.md) | 1 | fixed |
 | [late-retry-outranks-newer](late-retry-outranks-newer.md) | 1 | fixed |
 | [late-switch-hides-neighbours-orders](late-switch-hides-neighbours-orders.md) | 1 | fixed |
 | [later-period-withdraws-first](later-period-withdraws-first.md) | 1 | fixed |
@@ -238,6 +243,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [new-network-swaps-charges](new-network-swaps-charges.md) | 1 | fixed |
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
 | [next-backup-ends-way-back](next-backup-ends-way-back.md) | 1 | fixed |
+| [next-forecast-skips-closed-cycle](next-forecast-skips-closed-cycle.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
 | [numbered-name-taken-for-row](numbered-name-taken-for-row.md) | 1 | fixed |
 | [old-backup-outranks-newer-inputs](old-backup-outranks-newer-inputs.md) | 1 | fixed |
@@ -266,7 +272,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outputs-overwrite-devices](outputs-overwrite-devices.md) | 1 | fixed |
 | [outputs-rewritten](outputs-rewritten.md) | 1 | fixed |
 | [overdraw-paid-as-delivery](overdraw-paid-as-delivery.md) | 1 | fixed |
+| [override-keeps-outputs-past-waiting-standby](override-keeps-outputs-past-waiting-standby.md) | 1 | fixed |
 | [override-picks-trial](override-picks-trial.md) | 1 | fixed |
+| [override-turns-running-area-back](override-turns-running-area-back.md) | 1 | fixed |
 | [overruled-row-closes-breaker](overruled-row-closes-breaker.md) | 1 | fixed |
 | [owed-move-overrules-later-row](owed-move-overrules-later-row.md) | 1 | fixed |
 | [own-move-hides-missed-move](own-move-hides-missed-move.md) | 1 | fixed |
@@ -298,11 +306,13 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [raw-voltage-limits-dropped](raw-voltage-limits-dropped.md) | 1 | fixed |
 | [raw-vsc-current-limit-dropped](raw-vsc-current-limit-dropped.md) | 1 | fixed |
 | [raw-vsc-end-off-still-carries](raw-vsc-end-off-still-carries.md) | 1 | fixed |
+| [read-only-folder-forgets-tie](read-only-folder-forgets-tie.md) | 1 | fixed |
 | [readded-tie-replays-switch](readded-tie-replays-switch.md) | 1 | fixed |
 | [reconversion-moves-areas](reconversion-moves-areas.md) | 1 | fixed |
 | [reconverted-case-called-lost-ratings](reconverted-case-called-lost-ratings.md) | 1 | fixed |
 | [refill-passes-damaged-store](refill-passes-damaged-store.md) | 1 | fixed |
 | [refused-breaker-still-passes](refused-breaker-still-passes.md) | 1 | fixed |
+| [refused-forecast-fills-rows](refused-forecast-fills-rows.md) | 1 | fixed |
 | [regulating-plant-gets-idle-target-q](regulating-plant-gets-idle-target-q.md) | 1 | fixed |
 | [rehearsal-disk-erases-live](rehearsal-disk-erases-live.md) | 1 | fixed |
 | [rehearsal-replaces-backup](rehearsal-replaces-backup.md) | 1 | fixed |
@@ -315,7 +325,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [renewal-cuts-off-old-gateway](renewal-cuts-off-old-gateway.md) | 1 | fixed |
 | [renumbering-moves-areas](renumbering-moves-areas.md) | 1 | fixed |
 | [renumbering-unnoticed](renumbering-unnoticed.md) | 1 | fixed |
+| [repeated-order-settles-lost-tie](repeated-order-settles-lost-tie.md) | 1 | fixed |
 | [repeated-row-corrects-nothing](repeated-row-corrects-nothing.md) | 1 | fixed |
+| [repeated-row-dies-with-restart](repeated-row-dies-with-restart.md) | 1 | fixed |
 | [repeated-row-dies-with-standby](repeated-row-dies-with-standby.md) | 1 | fixed |
 | [replaced-cluster-strands-clients](replaced-cluster-strands-clients.md) | 1 | fixed |
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
@@ -337,6 +349,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-with-ties-unverifiable](restart-with-ties-unverifiable.md) | 1 | fixed |
 | [restarted-majority-waits](restarted-majority-waits.md) | 1 | fixed |
 | [restore-drops-outage-unseen](restore-drops-outage-unseen.md) | 1 | fixed |
+| [restore-forgets-drained-battery](restore-forgets-drained-battery.md) | 1 | fixed |
 | [restore-forgets-earlier-tie](restore-forgets-earlier-tie.md) | 1 | fixed |
 | [restore-forgets-open-breaker](restore-forgets-open-breaker.md) | 1 | fixed |
 | [restore-keeps-damaged-packs](restore-keeps-damaged-packs.md) | 1 | fixed |
@@ -344,10 +357,12 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restore-steps-lock-out-renewed](restore-steps-lock-out-renewed.md) | 1 | fixed |
 | [restore-takes-abandoned-upgrade](restore-takes-abandoned-upgrade.md) | 1 | fixed |
 | [restore-undone](restore-undone.md) | 1 | fixed |
+| [restored-area-resumes-on-old-tie](restored-area-resumes-on-old-tie.md) | 1 | fixed |
 | [restored-folder-undoes-meter-correction](restored-folder-undoes-meter-correction.md) | 1 | fixed |
 | [restored-pair-forgets](restored-pair-forgets.md) | 1 | fixed |
 | [restored-pair-ignores-landmark](restored-pair-ignores-landmark.md) | 1 | fixed |
 | [restored-pair-runs-on-stale-list](restored-pair-runs-on-stale-list.md) | 1 | fixed |
+| [restored-standby-confirms-old-tie](restored-standby-confirms-old-tie.md) | 1 | fixed |
 | [restored-tie-misleads-neighbour](restored-tie-misleads-neighbour.md) | 1 | fixed |
 | [retired-replica-signs-renewals](retired-replica-signs-renewals.md) | 1 | fixed |
 | [retirement-drops-last-readings](retirement-drops-last-readings.md) | 1 | fixed |
@@ -362,6 +377,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [rollback-overwrites-backup](rollback-overwrites-backup.md) | 1 | fixed |
 | [rollback-undoes-meter-correction](rollback-undoes-meter-correction.md) | 1 | fixed |
 | [rolled-forecast-unverifiable](rolled-forecast-unverifiable.md) | 1 | fixed |
+| [rotation-or-sale-misses-certificate](rotation-or-sale-misses-certificate.md) | 1 | fixed |
 | [row-changed-back-revives-point](row-changed-back-revives-point.md) | 1 | fixed |
 | [rows-above-header-dropped](rows-above-header-dropped.md) | 1 | fixed |
 | [run-alone-forgets-removal](run-alone-forgets-removal.md) | 1 | fixed |
@@ -442,6 +458,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [third-change-ignores-hold](third-change-ignores-hold.md) | 1 | fixed |
 | [third-late-change-ignored](third-late-change-ignored.md) | 1 | fixed |
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
+| [traded-twins-pass-for-rerated](traded-twins-pass-for-rerated.md) | 1 | fixed |
+| [trial-clock-undoes-meter-correction](trial-clock-undoes-meter-correction.md) | 1 | fixed |
 | [trickle-of-inputs-skips-cycle](trickle-of-inputs-skips-cycle.md) | 1 | fixed |
 | [tripped-converter-holds-voltage](tripped-converter-holds-voltage.md) | 1 | fixed |
 | [tripped-tie-given-to-neighbour](tripped-tie-given-to-neighbour.md) | 1 | fixed |
@@ -486,6 +504,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [zeroed-record-denied](zeroed-record-denied.md) | 1 | fixed |
 | [zeroed-record-never-mended](zeroed-record-never-mended.md) | 1 | fixed |
 | [abandoned-proof-displaces-right-one](abandoned-proof-displaces-right-one.md) | 2 | fixed |
+| [abandoned-put-undoes-switch](abandoned-put-undoes-switch.md) | 2 | fixed |
 | [add-tie-counts-twice](add-tie-counts-twice.md) | 2 | fixed |
 | [add-tie-ignores-feeder](add-tie-ignores-feeder.md) | 2 | fixed |
 | [aged-charge-file-idles-running-battery](aged-charge-file-idles-running-battery.md) | 2 | fixed |
@@ -575,6 +594,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [first-device-has-no-point](first-device-has-no-point.md) | 2 | fixed |
 | [fitted-curve-forces-output](fitted-curve-forces-output.md) | 2 | fixed |
 | [fixed-export-refused](fixed-export-refused.md) | 2 | fixed |
+| [fixed-substation-stills-feeder-taps](fixed-substation-stills-feeder-taps.md) | 2 | fixed |
 | [flapping-tie-blocks-result](flapping-tie-blocks-result.md) | 2 | fixed |
 | [follower-clock-denies-client](follower-clock-denies-client.md) | 2 | fixed |
 | [forecast-loses-load-column](forecast-loses-load-column.md) | 2 | fixed |
@@ -641,6 +661,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-result-stalls-area](late-result-stalls-area.md) | 2 | fixed |
 | [late-switch-moves-section](late-switch-moves-section.md) | 2 | fixed |
 | [late-tags-drop-meter-values](late-tags-drop-meter-values.md) | 2 | fixed |
+| [later-outputs-outlast-their-charge](later-outputs-outlast-their-charge.md) | 2 | fixed |
 | [later-reading-drops-gateways-backlog](later-reading-drops-gateways-backlog.md) | 2 | fixed |
 | [learner-looks-like-voter](learner-looks-like-voter.md) | 2 | fixed |
 | [listed-regulator-unchecked](listed-regulator-unchecked.md) | 2 | fixed |
@@ -703,6 +724,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outputs-left-behind](outputs-left-behind.md) | 2 | fixed |
 | [outvoted-clock-lifts-deadline](outvoted-clock-lifts-deadline.md) | 2 | fixed |
 | [overloaded-day-outlasts-deadline](overloaded-day-outlasts-deadline.md) | 2 | fixed |
+| [override-holds-running-neighbours](override-holds-running-neighbours.md) | 2 | fixed |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
 | [paused-scheduler-publishes-late](paused-scheduler-publishes-late.md) | 2 | fixed |
 | [peak-between-samples-missed](peak-between-samples-missed.md) | 2 | fixed |
@@ -737,6 +759,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
 | [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | fixed |
+| [refreeze-drops-late-alarm](refreeze-drops-late-alarm.md) | 2 | fixed |
 | [refused-list-freezes-fallback](refused-list-freezes-fallback.md) | 2 | fixed |
 | [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
 | [refused-spike-voids-period](refused-spike-voids-period.md) | 2 | fixed |
@@ -829,6 +852,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stopped-dear](stopped-dear.md) | 2 | fixed |
 | [storage-below-minimum](storage-below-minimum.md) | 2 | fixed |
 | [stuck-meter-never-refused](stuck-meter-never-refused.md) | 2 | fixed |
+| [stuck-outputs-still-served](stuck-outputs-still-served.md) | 2 | fixed |
 | [stuck-reader-blinds-area](stuck-reader-blinds-area.md) | 2 | fixed |
 | [study-takes-later-limits](study-takes-later-limits.md) | 2 | fixed |
 | [submit-outruns-enrolment](submit-outruns-enrolment.md) | 2 | fixed |
@@ -839,6 +863,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tap-step-judged-without-error](tap-step-judged-without-error.md) | 2 | fixed |
 | [tap-step-refuses-ordinary-day](tap-step-refuses-ordinary-day.md) | 2 | fixed |
 | [tap-step-wider-than-band](tap-step-wider-than-band.md) | 2 | fixed |
+| [third-late-delivery-unsaid](third-late-delivery-unsaid.md) | 2 | fixed |
 | [thousands-address-read-as-small](thousands-address-read-as-small.md) | 2 | fixed |
 | [threads-shrink-sets](threads-shrink-sets.md) | 2 | fixed |
 | [ties-in-series](ties-in-series.md) | 2 | fixed |
@@ -851,6 +876,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
 | [tx-self-loop](tx-self-loop.md) | 2 | fixed |
 | [units-cannot-write-folder-stores](units-cannot-write-folder-stores.md) | 2 | fixed |
+| [unlike-plants-trade-ids](unlike-plants-trade-ids.md) | 2 | fixed |
 | [unmapped-point-blocks-failover](unmapped-point-blocks-failover.md) | 2 | fixed |
 | [unsaved-pause-forgotten](unsaved-pause-forgotten.md) | 2 | fixed |
 | [unseen-file-undoes-delivery](unseen-file-undoes-delivery.md) | 2 | fixed |
@@ -883,6 +909,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [buyer-waits-for-sellers-files](buyer-waits-for-sellers-files.md) | 3 | fixed |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | fixed |
+| [check-refuses-loose-play](check-refuses-loose-play.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
 | [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | fixed |
 | [claim-ignores-answered-heartbeats](claim-ignores-answered-heartbeats.md) | 3 | fixed |
@@ -912,6 +939,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [drill-blames-right-fallback](drill-blames-right-fallback.md) | 3 | fixed |
 | [drill-redates-switch](drill-redates-switch.md) | 3 | fixed |
 | [early-gate-falls-back](early-gate-falls-back.md) | 3 | fixed |
+| [emptied-store-passes-for-new](emptied-store-passes-for-new.md) | 3 | fixed |
 | [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | fixed |
 | [end-charge-ignores-spread](end-charge-ignores-spread.md) | 3 | fixed |
 | [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
@@ -986,12 +1014,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [missed-setpoint-never-told](missed-setpoint-never-told.md) | 3 | fixed |
 | [new-area-page-reads-all-history](new-area-page-reads-all-history.md) | 3 | fixed |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | fixed |
+| [new-store-called-damaged](new-store-called-damaged.md) | 3 | fixed |
 | [new-tie-withdraws-outputs](new-tie-withdraws-outputs.md) | 3 | fixed |
 | [newer-network-fakes-missed-input](newer-network-fakes-missed-input.md) | 3 | fixed |
 | [no-holes-end-pruning](no-holes-end-pruning.md) | 3 | fixed |
 | [no-tube-shrinks-every-witness](no-tube-shrinks-every-witness.md) | 3 | fixed |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | fixed |
 | [old-chp-newer-forecast-refused](old-chp-newer-forecast-refused.md) | 3 | fixed |
+| [old-count-silences-live-area](old-count-silences-live-area.md) | 3 | fixed |
 | [old-false-outer-passes-check](old-false-outer-passes-check.md) | 3 | fixed |
 | [old-summary-newer-forecast-refused](old-summary-newer-forecast-refused.md) | 3 | fixed |
 | [older-forecast-replaces-kept-rows](older-forecast-replaces-kept-rows.md) | 3 | fixed |
@@ -1025,9 +1055,11 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [removed-replica-ousts-wiped](removed-replica-ousts-wiped.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
 | [renewing-certificate-raises-alert](renewing-certificate-raises-alert.md) | 3 | fixed |
+| [repeated-revoke-ends-new-key](repeated-revoke-ends-new-key.md) | 3 | fixed |
 | [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | fixed |
 | [restart-admits-refused-forecast](restart-admits-refused-forecast.md) | 3 | fixed |
 | [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
+| [restart-sends-growing-file-twice](restart-sends-growing-file-twice.md) | 3 | fixed |
 | [restated-row-unverifiable](restated-row-unverifiable.md) | 3 | fixed |
 | [restored-registry-strands-switch](restored-registry-strands-switch.md) | 3 | fixed |
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
