@@ -13,6 +13,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | --- | --- | --- |
 | [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | open |
 | [one-fast-replica-undoes-correction](one-fast-replica-undoes-correction.md) | 1 | open |
+| [one-reading-over-restart-idles-stores](one-reading-over-restart-idles-stores.md) | 1 | open |
 | [queued-forecasts-pass-for-one](queued-forecasts-pass-for-one.md) | 1 | open |
 | [queued-readings-are-lost](queued-readings-are-lost.md) | 1 | open |
 | [queued-switch-is-lost](queued-switch-is-lost.md) | 1 | open |
@@ -20,11 +21,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | open |
 | [restored-standby-drops-old-dated-list](restored-standby-drops-old-dated-list.md) | 1 | open |
 | [step-back-undoes-meter-correction](step-back-undoes-meter-correction.md) | 1 | open |
+| [unread-charger-stays-in-doubt](unread-charger-stays-in-doubt.md) | 1 | open |
+| [whole-switch-files-stop-area](whole-switch-files-stop-area.md) | 1 | open |
 | [backup-of-ca-locks-out](backup-of-ca-locks-out.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 2 | open |
 | [lower-ratings-called-renumbering](lower-ratings-called-renumbering.md) | 2 | open |
 | [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | open |
+| [revoked-intermediate-still-trusted](revoked-intermediate-still-trusted.md) | 2 | open |
 | [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | open |
 | [slow-restore-holds-successor](slow-restore-holds-successor.md) | 2 | open |
 | [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | open |
@@ -36,8 +40,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 3 | open |
+| [reconnection-hides-cut](reconnection-hides-cut.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
 | [restore-disputes-agreed-tie](restore-disputes-agreed-tie.md) | 3 | open |
+| [steady-charge-ages-out](steady-charge-ages-out.md) | 3 | open |
 | [steep-curve-refused-under-error](steep-curve-refused-under-error.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |

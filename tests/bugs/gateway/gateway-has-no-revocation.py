@@ -5,11 +5,9 @@ It is appended in each usual form. One that can't be read must be refused.
 With `--control` the unwanted master has another authority's certificate.
 """
 
-import socket
 import subprocess
 
-from harness.control_room import certify, client_context
-from harness.iec104 import START, STARTED
+from harness.control_room import certify, is_served
 from harness.room import Gateway, Room
 from harness.script import CONTROL, TOP, main
 
@@ -25,18 +23,6 @@ def revoke(holder):
         subprocess.run(command.split(), cwd=FOLDER, check=True, capture_output=True)
     pem = (FOLDER / "ca.crl").read_bytes()
     return pem, subprocess.check_output(["openssl", "crl", "-outform", "DER"], input=pem)
-
-
-def is_served(holder, port):
-    try:
-        with (
-            socket.create_connection(("127.0.0.1", port), 20) as plain,
-            client_context(holder).wrap_socket(plain, server_hostname="127.0.0.1") as peer,
-        ):
-            peer.sendall(bytes([0x68, 4, START, 0, 0, 0]))
-            return peer.recv(6)[2:3] == bytes([STARTED])
-    except OSError:
-        return False
 
 
 def check():

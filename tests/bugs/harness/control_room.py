@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import socket
 import ssl
 import subprocess
 import threading
@@ -10,6 +11,8 @@ from contextlib import suppress
 from datetime import UTC, datetime
 
 import c104
+
+from harness.iec104 import START, STARTED
 
 from .cluster import Cluster
 from .formats import rows, rows_if_any, unix
@@ -46,6 +49,18 @@ def client_context(holder):
     if holder:
         context.load_cert_chain(TOP / f"gateway/{holder}.pem", TOP / f"gateway/{holder}.key")
     return context
+
+
+def is_served(holder, port):
+    try:
+        with (
+            socket.create_connection(("127.0.0.1", port), 20) as plain,
+            client_context(holder).wrap_socket(plain, server_hostname="127.0.0.1") as peer,
+        ):
+            peer.sendall(bytes([0x68, 4, START, 0, 0, 0]))
+            return peer.recv(6)[2:3] == bytes([STARTED])
+    except OSError:
+        return False
 
 
 def tunnel(port):
