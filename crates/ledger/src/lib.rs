@@ -25,6 +25,7 @@ mod published;
 mod record;
 mod redate;
 mod renewal;
+mod revision;
 mod revocation;
 mod snapshot;
 mod submit;
@@ -56,6 +57,7 @@ pub use published::Published;
 pub use record::{Event, EventKind, Record, Shelf};
 pub use redate::{Opening, Redate};
 pub use renewal::Renewed;
+pub use revision::{BadRevision, Revision};
 pub use revocation::{
     RANDOM_SERIAL_BITS, RevokeAll, Sweep, describe_certificate, serials_aware_of,
 };
