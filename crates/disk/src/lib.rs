@@ -13,6 +13,7 @@ mod simulated;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 
@@ -38,6 +39,11 @@ pub trait Disk: Send + Sync + 'static {
     /// How long a file is, or `None` if there is no such file.
     fn length(&self, path: &str) -> io::Result<Option<u64>> {
         Ok(self.read(path)?.map(|bytes| bytes.len() as u64))
+    }
+
+    /// When a file was last written, if there is one and the disk keeps dates.
+    fn modified(&self, _path: &str) -> io::Result<Option<SystemTime>> {
+        Ok(None)
     }
 
     /// Parts of a file, each cut short where the file ends. A missing file is an error, and a

@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::mpsc::{Sender, channel};
+use std::time::SystemTime;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -69,6 +70,12 @@ impl Disk for RealDisk {
 
     fn length(&self, path: &str) -> io::Result<Option<u64>> {
         self.at(path, |path| if_found(fs::metadata(path).map(|it| it.len())))
+    }
+
+    fn modified(&self, path: &str) -> io::Result<Option<SystemTime>> {
+        self.at(path, |path| {
+            if_found(fs::metadata(path).and_then(|it| it.modified()))
+        })
     }
 
     fn read_spans(&self, path: &str, spans: &[Range<u64>]) -> io::Result<Vec<Vec<u8>>> {

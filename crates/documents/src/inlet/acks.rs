@@ -1,0 +1,155 @@
+//! The `.ack` files that answer documents in the folder.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+use disk::{Disk, offload};
+use summary::Digest;
+use tokio::time::{Instant, sleep};
+
+use super::folder::Folder;
+use super::{Errand, Inlet, request};
+use crate::{ACK, Answer, Id, MARKER, Name};
+
+/// How long a sender has to read its answer, unless that is among the newest.
+const ACK_LIFE: Duration = Duration::from_secs(600);
+/// The answers to this many of each file's highest revisions stay for ever.
+const NEWEST_ACKS: usize = 16;
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Acks {
+    /// Since when each has been seen.
+    seen: BTreeMap<String, Instant>,
+    /// Entries whose 202 an errand will replace.
+    followed: BTreeSet<String>,
+}
+
+/// It appears whole.
+pub(super) fn write(disk: &dyn Disk, entry: &str, answer: &Answer) -> io::Result<()> {
+    let draft = format!("{}/{}{ACK}", crate::KEPT, Digest::of(entry.as_bytes()));
+    disk.remove(&draft)?;
+    disk.write(&draft, 0, format!("{answer}\n").as_bytes())?;
+    disk.sync(&draft)?;
+    disk.rename(&draft, &format!("{entry}{ACK}"))
+}
+
+/// Removes a document that has been answered, unless its sender is writing it again. The marker
+/// goes first, or after a crash it would vouch for the next file of that name.
+pub(super) fn clear(disk: &dyn Disk, entry: &str, id: &Id) -> io::Result<()> {
+    if disk
+        .read(entry)?
+        .is_some_and(|it| Digest::of(&it) == id.digest)
+    {
+        disk.remove(&format!("{entry}{MARKER}"))?;
+        disk.remove(entry)?;
+    }
+    Ok(())
+}
+
+impl Inlet {
+    /// Writes the first answer, and replaces a 202 with the final one.
+    pub(super) async fn acknowledge(&self, entry: String, id: Id) {
+        let mut answer = self.role.answer(&id).await;
+        while self.write_ack(&entry, &id, &answer, true).await.is_err() {
+            sleep(ASK_AGAIN).await;
+        }
+        let mut folder = self.folder.lock().await;
+        folder.answering.remove(&entry);
+        if is_final(&answer) || !folder.acks.followed.insert(entry.clone()) {
+            return;
+        }
+        drop(folder);
+        while !is_final(&answer) || self.write_ack(&entry, &id, &answer, false).await.is_err() {
+            sleep(ASK_AGAIN).await;
+            answer = self.role.answer(&id).await;
+        }
+        self.folder.lock().await.acks.followed.remove(&entry);
+    }
+
+    async fn write_ack(
+        &self,
+        entry: &str,
+        id: &Id,
+        answer: &Answer,
+        clears: bool,
+    ) -> io::Result<()> {
+        self.note_answer(&id.name, answer);
+        let (entry, id) = (entry.to_owned(), id.clone());
+        // It is kept, so its sender has nothing to send again.
+        let answer = match answer.clone() {
+            Answer::Unsaved(cause) => Answer::Pending(cause),
+            answer => answer,
+        };
+        // A look must not find the marker, and then miss its document.
+        let _folder = self.folder.lock().await;
+        let written = offload(self.kept.disk(), move |disk| {
+            disk.free_bytes()?;
+            write(disk, &entry, &answer)?;
+            match clears {
+                true => clear(disk, &entry, &id),
+                false => Ok(()),
+            }
+        });
+        (written.await).inspect_err(|error| tracing::warn!("a document can't be answered: {error}"))
+    }
+
+    /// Follows up the 202s of an earlier run, and removes old answers.
+    pub(super) async fn tend_acks(
+        &self,
+        folder: &mut Folder,
+        entries: &[String],
+    ) -> io::Result<()> {
+        let answered = BTreeSet::from_iter(entries.iter().filter_map(|it| it.strip_suffix(ACK)));
+        let Acks { seen, followed } = &mut folder.acks;
+        seen.retain(|entry, _| answered.contains(&**entry));
+        let (mut new, mut old) = (Vec::new(), Vec::new());
+        let mut names = Vec::from_iter(answered.iter().map(|it| (it.parse::<Name>().ok(), *it)));
+        names.sort();
+        for (at, (name, entry)) in names.iter().enumerate() {
+            let is_own =
+                entry.contains('@') || self.role.reads(entry) || request::is_request(entry);
+            let is_busy = followed.contains(*entry) || folder.answering.contains(*entry);
+            let later = names.get(at + NEWEST_ACKS).and_then(|it| it.0.as_ref());
+            let is_newest =
+                (name.as_ref()).is_some_and(|it| later.is_none_or(|l| l.file != it.file));
+            match seen.get(*entry) {
+                _ if !is_own || is_busy => {}
+                None => new.push(((*entry).to_owned(), name.clone())),
+                Some(since) if !is_newest && since.elapsed() >= ACK_LIFE => {
+                    old.push(format!("{entry}{ACK}"));
+                }
+                Some(_) => {}
+            }
+        }
+        if new.is_empty() && old.is_empty() {
+            return Ok(());
+        }
+        let tend = move |disk: &dyn Disk| {
+            old.iter().try_for_each(|it| disk.remove(it))?;
+            let read = |(entry, name): (String, Option<Name>)| {
+                let ack = disk.read(&format!("{entry}{ACK}")).ok().flatten();
+                let is_pending = ack.is_some_and(|it| it.starts_with(b"202"));
+                (entry, name.filter(|_| is_pending))
+            };
+            Ok(Vec::from_iter(new.into_iter().map(read)))
+        };
+        let holdings = self.kept.holdings();
+        for (entry, pending) in offload(self.kept.disk(), tend).await? {
+            seen.insert(entry.clone(), Instant::now());
+            if let Some(name) = pending
+                && let Some(digest) = holdings.digests(&name).pop_first()
+            {
+                folder.answering.insert(entry.clone());
+                let id = Id { name, digest };
+                self.start(Errand::Acknowledge { entry, id });
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_final(answer: &Answer) -> bool {
+    !matches!(answer, Answer::Pending(_) | Answer::Unsaved(_))
+}

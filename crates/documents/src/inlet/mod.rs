@@ -1,0 +1,216 @@
+//! The ways in. Each ends in the same store, and gets the same answers.
+
+mod acks;
+mod folder;
+pub mod request;
+mod sending;
+mod strays;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use ledger::Revision;
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio::time::sleep;
+
+use crate::{Answer, Document, Holdings, Id, Kept, Name};
+pub use strays::Stray;
+
+const POLL: Duration = Duration::from_millis(100);
+/// A folder that takes longer than this to look at has hung.
+const LOOK_PATIENCE: Duration = Duration::from_secs(10);
+
+/// An area or a scheduler, as far as its senders are concerned.
+pub trait Role: Send + Sync + 'static {
+    fn now(&self) -> SystemTime;
+
+    /// Whether a plain name is one of its inputs. A numbered document of any name is kept, since a
+    /// network may come before the settings that name it.
+    fn reads(&self, file: &str) -> bool;
+
+    /// What a plain name is numbered by, or why this copy can't number it.
+    fn numbering(&self, file: &str) -> Result<Numbering, Answer>;
+
+    /// Judges new documents that were sent together, before they are kept. An error keeps none.
+    /// Calls don't overlap.
+    fn vet<'a>(&'a self, documents: &'a [Document]) -> BoxFuture<'a, Result<(), Answer>>;
+
+    /// What has come of a document that is kept or retired. It waits a few seconds at most.
+    fn answer<'a>(&'a self, id: &'a Id) -> BoxFuture<'a, Answer>;
+
+    /// Is given a plain file that was dropped, since its sender had hung up. It must not block.
+    fn salvage(&self, _file: &str, _bytes: &Arc<[u8]>) {}
+}
+
+/// What a copy knows beyond its own documents.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Numbering {
+    /// Each has its own range of amendments. So two copies never give one number, and a successor's
+    /// are above those that its predecessor gave out of touch.
+    pub incarnation: u64,
+    /// The highest revision of the file that is known to exist elsewhere.
+    pub above: Revision,
+}
+
+impl Numbering {
+    const AMENDMENTS: u64 = 1_000_000_000;
+
+    /// The revision of a file's next plain name. It is below its feed's next number.
+    pub fn next(self, holdings: &Holdings, file: &str) -> Revision {
+        let mut last = holdings.highest(file).unwrap_or_default().max(self.above);
+        let floor = self.incarnation.saturating_mul(Self::AMENDMENTS);
+        last.amendment = last.amendment.max(floor);
+        last.amended()
+    }
+}
+
+/// What needs a person.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Troubles {
+    /// Files that were meant as inputs and can't be taken. They count as invalid ones.
+    pub strays: Vec<Stray>,
+    /// By file, its last 409, until one of its documents is accepted.
+    pub alarms: BTreeMap<String, String>,
+    /// Why documents in the folder may be going unread.
+    pub fault: Option<String>,
+}
+
+/// Work that waits for the role, and so must not hold up a look at the folder.
+enum Errand {
+    /// Answers a document that was taken from the folder, where it may still lie.
+    Acknowledge { entry: String, id: Id },
+    /// Serves the request in this file.
+    Serve(String),
+}
+
+pub struct Inlet {
+    kept: Arc<Kept>,
+    role: Arc<dyn Role>,
+    /// Held from the check of a document's name until it is kept.
+    turn: Mutex<()>,
+    folder: Mutex<folder::Folder>,
+    errands: mpsc::UnboundedSender<Errand>,
+    waiting_errands: Mutex<mpsc::UnboundedReceiver<Errand>>,
+    troubles: watch::Sender<Troubles>,
+}
+
+impl Inlet {
+    pub fn new(kept: Arc<Kept>, role: Arc<dyn Role>) -> Arc<Self> {
+        let (errands, waiting_errands) = mpsc::unbounded_channel();
+        Arc::new(Self {
+            kept,
+            role,
+            turn: Mutex::default(),
+            folder: Mutex::default(),
+            errands,
+            waiting_errands: waiting_errands.into(),
+            troubles: watch::Sender::default(),
+        })
+    }
+
+    pub fn kept(&self) -> &Arc<Kept> {
+        &self.kept
+    }
+
+    pub fn troubles(&self) -> watch::Receiver<Troubles> {
+        self.troubles.subscribe()
+    }
+
+    /// Polls the folder, and answers what comes there.
+    pub async fn run(&self) -> Infallible {
+        let poll = async {
+            loop {
+                self.look().await;
+                sleep(POLL).await;
+            }
+        };
+        let serve = async {
+            let mut waiting = self.waiting_errands.lock().await;
+            let mut running = FuturesUnordered::new();
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(()) = running.next() => {}
+                    Some(errand) = waiting.recv() => running.push(self.do_errand(errand)),
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            never = poll => never,
+            never = serve => never,
+        }
+    }
+
+    /// Returns once every document that was ready in the folder is kept, or has failed to be.
+    pub async fn look(&self) {
+        let look = async { self.take_folder(&mut *self.folder.lock().await).await };
+        let hang = async {
+            wait_awake(LOOK_PATIENCE).await;
+            self.set_fault(Some("the input folder doesn't answer".into()));
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = look => result,
+            never = hang => never,
+        };
+        self.set_fault(
+            result
+                .err()
+                .map(|it| format!("the input folder can't be used: {it}")),
+        );
+    }
+
+    async fn do_errand(&self, errand: Errand) {
+        match errand {
+            Errand::Acknowledge { entry, id } => self.acknowledge(entry, id).await,
+            Errand::Serve(entry) => self.serve(entry).await,
+        }
+    }
+
+    fn start(&self, errand: Errand) {
+        // The receiver lives as long as this.
+        _ = self.errands.send(errand);
+    }
+
+    /// Refuses other bytes under a name that is taken.
+    fn check_name(&self, holdings: &Holdings, id: &Id) -> Result<(), Answer> {
+        let taken = holdings.digests(&id.name);
+        if taken.is_empty() || taken.contains(&id.digest) {
+            return Ok(());
+        }
+        let highest = holdings.highest(&id.name.file).unwrap_or_default();
+        Err(Answer::Conflict(format!(
+            "{}: that revision has other bytes. Send it with a revision above {highest}, or raise \
+             the epoch if its feed has lost count",
+            id.name
+        )))
+    }
+
+    fn note_answer(&self, Name { file, .. }: &Name, answer: &Answer) {
+        self.troubles.send_if_modified(|troubles| match answer {
+            Answer::Accepted => troubles.alarms.remove(file).is_some(),
+            Answer::Conflict(cause) => {
+                troubles.alarms.insert(file.clone(), cause.clone()).as_ref() != Some(cause)
+            }
+            _ => false,
+        });
+    }
+
+    fn set_fault(&self, fault: Option<String>) {
+        (self.troubles).send_if_modified(|it| std::mem::replace(&mut it.fault, fault) != it.fault);
+    }
+}
+
+/// Counts polls, so that a process which was paused doesn't blame its disk.
+async fn wait_awake(time: Duration) {
+    for _ in 0..time.as_millis() / POLL.as_millis() {
+        sleep(POLL).await;
+    }
+}

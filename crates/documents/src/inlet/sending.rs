@@ -1,0 +1,120 @@
+//! Documents whose sender waits for the answer. These are judged before they are kept.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::{Inlet, wait_awake};
+use crate::{Answer, Document, Name, Sent, check_size};
+
+/// A write to a disk that has hung never fails, so one that takes this long counts as failed.
+const WRITE_PATIENCE: Duration = Duration::from_secs(30);
+/// How long the server gets to see that a connection was closed behind its request.
+const HANGING_UP: Duration = Duration::from_millis(10);
+
+type Parsed = (Sent, Arc<[u8]>);
+
+/// Plain files that go to [`super::Role::salvage`] if their call is dropped.
+struct Abandoned<'a> {
+    inlet: &'a Inlet,
+    files: &'a [Parsed],
+}
+
+impl Drop for Abandoned<'_> {
+    fn drop(&mut self) {
+        for (name, bytes) in self.files {
+            if let Sent::Plain(file) = name {
+                self.inlet.role.salvage(file, bytes);
+            }
+        }
+    }
+}
+
+impl Inlet {
+    /// Takes all of these files or none, and gives an answer for each. A name may be plain.
+    pub async fn send(&self, files: Vec<(String, Arc<[u8]>)>) -> Vec<Answer> {
+        let answered = self.send_named(files).await;
+        answered.into_iter().map(|it| it.1).collect()
+    }
+
+    /// The same, with the name that each was kept under, or else was sent with.
+    pub(super) async fn send_named(
+        &self,
+        files: Vec<(String, Arc<[u8]>)>,
+    ) -> Vec<(String, Answer)> {
+        let admitted = tokio::select! {
+            biased;
+            admitted = self.admit(&files) => admitted,
+            () = wait_awake(WRITE_PATIENCE) => Err(unsaved("the disk doesn't answer")),
+        };
+        let answer = async |Document { id, .. }| {
+            let answer = self.role.answer(&id).await;
+            self.note_answer(&id.name, &answer);
+            (id.name.to_string(), answer)
+        };
+        match admitted {
+            Ok(documents) => join_all(documents.into_iter().map(answer)).await,
+            Err(answer) => files.into_iter().map(|it| (it.0, answer.clone())).collect(),
+        }
+    }
+
+    async fn admit(&self, files: &[(String, Arc<[u8]>)]) -> Result<Vec<Document>, Answer> {
+        let files = self.parse(files).map_err(Answer::Invalid)?;
+        let mut abandoned = Abandoned {
+            inlet: self,
+            files: &files,
+        };
+        let _turn = self.turn.lock().await;
+        if files.iter().any(|it| matches!(it.0, Sent::Plain(_))) {
+            // A sender that gave up may since have sent a newer file, which this would be numbered
+            // above. The server drops this call once it sees that.
+            sleep(HANGING_UP).await;
+        }
+        let holdings = self.kept.settled().await;
+        abandoned.files = &[];
+        let mut documents = Vec::new();
+        for (name, bytes) in &files {
+            let name = match name {
+                Sent::Numbered(name) => name.clone(),
+                Sent::Plain(file) => {
+                    Name::new(file, self.role.numbering(file)?.next(&holdings, file))
+                }
+            };
+            let document = Document::new(name, bytes.clone(), self.role.now());
+            (self.check_name(&holdings, &document.id))
+                .inspect_err(|it| self.note_answer(&document.id.name, it))?;
+            documents.push(document);
+        }
+        let new = documents.iter().filter(|it| !holdings.knows(&it.id));
+        let new = Vec::from_iter(new.cloned());
+        if let Some(first) = new.first() {
+            (self.role.vet(&new).await).inspect_err(|it| self.note_answer(&first.id.name, it))?;
+        }
+        self.kept.keep(documents.clone()).await.map_err(unsaved)?;
+        Ok(documents)
+    }
+
+    fn parse(&self, files: &[(String, Arc<[u8]>)]) -> Result<Vec<Parsed>, String> {
+        let mut seen = BTreeSet::new();
+        let parse = |(text, bytes): &(String, Arc<[u8]>)| {
+            let name = Sent::parse(text, |it| self.role.reads(it))?;
+            check_size(name.file(), bytes.len() as u64)?;
+            let revision = match &name {
+                Sent::Numbered(name) => Some(name.revision),
+                Sent::Plain(_) => None,
+            };
+            match seen.insert((name.file().to_owned(), revision)) {
+                true => Ok((name, bytes.clone())),
+                false => Err(format!("{text}: it is given twice")),
+            }
+        };
+        files.iter().map(parse).collect()
+    }
+}
+
+fn unsaved(cause: impl std::fmt::Display) -> Answer {
+    Answer::Unsaved(format!("it can't be saved, so send it again: {cause}"))
+}

@@ -1,0 +1,287 @@
+//! The durable store of one copy's documents.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use disk::{Disk, Log, offload};
+use ledger::Revision;
+use summary::Digest;
+use tokio::sync::{Mutex, watch};
+
+use crate::holdings::Fact;
+use crate::layout::{self, INDEX, INDEX_FORMAT, KEPT, stored_name};
+use crate::{Document, Holdings, Id, Name};
+
+const DRAFT: &str = "kept/draft";
+/// Where revision 0 goes if the other copy began with another.
+const REPLACED: &str = "kept/replaced";
+const DAMAGED: &str = "kept/damaged";
+/// The index is written afresh when it has doubled, and grown by this much.
+const INDEX_SLACK_BYTES: u64 = 64 << 10;
+
+/// Every change is synced before it shows in the [`Holdings`], and is safe to repeat.
+pub struct Kept {
+    disk: Arc<dyn Disk>,
+    /// A change waits here, so a disk that hangs takes only one thread.
+    writer: Arc<Mutex<Writer>>,
+    published: watch::Receiver<Arc<Holdings>>,
+}
+
+pub(crate) struct Writer {
+    pub holdings: Holdings,
+    /// `None` until it has been written, and after a failure.
+    index: Option<Log>,
+    fresh_index_bytes: u64,
+    published: watch::Sender<Arc<Holdings>>,
+}
+
+impl Kept {
+    /// `disk` is the role's input folder.
+    pub async fn open(disk: Arc<dyn Disk>) -> io::Result<Arc<Self>> {
+        let (sender, published) = watch::channel(Arc::default());
+        let writer = Arc::new(Mutex::new(Writer {
+            holdings: Holdings::default(),
+            index: None,
+            fresh_index_bytes: 0,
+            published: sender,
+        }));
+        let kept = Self {
+            disk,
+            writer,
+            published,
+        };
+        kept.change(|writer, disk| {
+            writer.holdings = Holdings::read(disk)?;
+            writer.finish_moving(disk)
+        })
+        .await?;
+        Ok(kept.into())
+    }
+
+    pub fn disk(&self) -> &Arc<dyn Disk> {
+        &self.disk
+    }
+
+    pub fn holdings(&self) -> Arc<Holdings> {
+        self.published.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Arc<Holdings>> {
+        self.published.clone()
+    }
+
+    /// Adds documents, which show together. A retry or a retired one changes nothing.
+    pub async fn keep(&self, documents: Vec<Document>) -> io::Result<()> {
+        self.change(|writer, disk| writer.keep(disk, documents))
+            .await
+    }
+
+    /// Records the active copy's verdict on documents that are held.
+    pub async fn accept(&self, ids: Vec<Id>) -> io::Result<()> {
+        self.change(|writer, disk| writer.accept(disk, ids)).await
+    }
+
+    /// Drops the bytes of documents that no longer count.
+    pub async fn retire(&self, ids: Vec<Id>) -> io::Result<()> {
+        self.change(|writer, disk| writer.retire(disk, ids)).await
+    }
+
+    /// Ends the first start: keeps these as accepted, and removes their plain files.
+    pub async fn begin(&self, documents: Vec<Document>) -> io::Result<()> {
+        self.change(|writer, disk| {
+            let ids = Vec::from_iter(documents.iter().map(|it| it.id.clone()));
+            for id in &ids {
+                // An earlier try may have been cut short, and its file edited since.
+                let others = writer.holdings.ids(&id.name.file);
+                let others = others.filter(|it| it.name == id.name && !ids.contains(it));
+                writer.set_aside(disk, others.collect())?;
+            }
+            writer.keep(disk, documents)?;
+            let accepted = ids.iter().cloned().map(Fact::Accepted);
+            let facts = accepted.chain([Fact::Moving(ids.clone())]).collect();
+            writer.record(disk, facts)?;
+            writer.finish_moving(disk)
+        })
+        .await
+    }
+
+    /// Forgets a document, so that another can have its name. Its bytes go to `kept/replaced`.
+    ///
+    /// This is for revision 0, with which two copies may have begun differently.
+    pub async fn set_aside(&self, id: Id) -> io::Result<()> {
+        self.change(|writer, disk| writer.set_aside(disk, vec![id]))
+            .await
+    }
+
+    /// Makes the disk and the memory agree, as after the folder was restored or replaced. Each gets
+    /// what it lacks.
+    pub async fn mend(&self) -> io::Result<()> {
+        self.change(Writer::mend).await
+    }
+
+    /// Waits for changes that are under way, whose callers may have gone.
+    pub(crate) async fn settled(&self) -> Arc<Holdings> {
+        let _writer = self.writer.lock().await;
+        self.holdings()
+    }
+
+    pub(crate) async fn change(
+        &self,
+        work: impl FnOnce(&mut Writer, &dyn Disk) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let mut writer = self.writer.clone().lock_owned().await;
+        offload(&self.disk, move |disk| {
+            // This fails if the folder has gone. Making it again could get in the way of a restore.
+            disk.free_bytes()?;
+            let result = work(&mut writer, disk);
+            if **writer.published.borrow() != writer.holdings {
+                (writer.published).send_replace(writer.holdings.clone().into());
+            }
+            result
+        })
+        .await
+    }
+}
+
+impl Writer {
+    fn keep(&mut self, disk: &dyn Disk, documents: Vec<Document>) -> io::Result<()> {
+        let mut holdings = self.holdings.clone();
+        for document in documents {
+            if holdings.wants(&document.id, document.arrived) {
+                write(disk, &document)?;
+                holdings.documents.insert(document.id.clone(), document);
+            } else if let Some(held) = holdings.get(&document.id)
+                && !disk.exists(&layout::path(&stored_name(held)))?
+            {
+                write(disk, held)?;
+            }
+        }
+        self.holdings = holdings;
+        Ok(())
+    }
+
+    pub fn accept(&mut self, disk: &dyn Disk, mut ids: Vec<Id>) -> io::Result<()> {
+        ids.retain(|id| self.holdings.get(id).is_some() && !self.holdings.is_accepted(id));
+        self.record(disk, ids.into_iter().map(Fact::Accepted).collect())
+    }
+
+    pub fn retire(&mut self, disk: &dyn Disk, mut ids: Vec<Id>) -> io::Result<()> {
+        ids.retain(|id| !self.holdings.is_retired(id));
+        let held = ids.iter().filter_map(|id| self.holdings.get(id));
+        let names = Vec::from_iter(held.map(stored_name));
+        self.record(disk, ids.into_iter().map(Fact::Retired).collect())?;
+        (names.iter()).try_for_each(|it| disk.remove(&layout::path(it)))
+    }
+
+    fn set_aside(&mut self, disk: &dyn Disk, ids: Vec<Id>) -> io::Result<()> {
+        for name in disk.list(KEPT)? {
+            if layout::parse(&name).is_some_and(|it| ids.contains(&it.0)) {
+                disk.rename(&layout::path(&name), &format!("{REPLACED}/{name}"))?;
+            }
+        }
+        self.record(disk, ids.into_iter().map(Fact::Forgotten).collect())
+    }
+
+    /// A file outside the folder may be shared with other areas, so it stays.
+    pub fn finish_moving(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if self.holdings.moving.is_empty() {
+            return Ok(());
+        }
+        for Id { name, digest } in &self.holdings.moving {
+            let is_same = |bytes: Vec<u8>| Digest::of(&bytes) == *digest;
+            if !name.file.contains('/') && disk.read(&name.file)?.is_some_and(is_same) {
+                disk.remove(&name.file)?;
+            }
+        }
+        self.record(disk, vec![Fact::Begun])
+    }
+
+    pub fn record(&mut self, disk: &dyn Disk, facts: Vec<Fact>) -> io::Result<()> {
+        if facts.is_empty() {
+            return Ok(());
+        }
+        let mut next = self.holdings.clone();
+        facts.iter().for_each(|it| next.learn(it.clone()));
+        let is_short = |it: &Log| it.length() < 2 * self.fresh_index_bytes + INDEX_SLACK_BYTES;
+        match self.index.take().filter(is_short) {
+            Some(mut index) if disk.length(INDEX)? == Some(index.length()) => {
+                index.append(disk, &facts)?;
+                self.index = Some(index);
+            }
+            _ => self.write_index(disk, &next)?,
+        }
+        self.holdings = next;
+        Ok(())
+    }
+
+    fn write_index(&mut self, disk: &dyn Disk, holdings: &Holdings) -> io::Result<()> {
+        let index = Log::create(disk, INDEX, INDEX_FORMAT, &holdings.facts(), 0)?;
+        self.fresh_index_bytes = index.length();
+        self.index = Some(index);
+        Ok(())
+    }
+
+    fn mend(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let names = disk.list(KEPT)?;
+        self.holdings.add_stored(disk, &names)?;
+        let mut wanted = BTreeSet::new();
+        for document in self.holdings.documents() {
+            let name = stored_name(document);
+            if disk.length(&layout::path(&name))? != Some(document.bytes.len() as u64) {
+                write(disk, document)?;
+            }
+            wanted.insert(name);
+        }
+        let length = self.index.as_ref().map(Log::length);
+        let is_blank = self.holdings == Holdings::default();
+        if !is_blank && (length.is_none() || length != disk.length(INDEX)?) {
+            self.index = None;
+            self.write_index(disk, &self.holdings.clone())?;
+        }
+        for name in names.iter().filter(|it| !wanted.contains(*it)) {
+            match layout::parse(name) {
+                Some((id, _)) if self.holdings.knows(&id) => disk.remove(&layout::path(name))?,
+                Some((id, _)) if disk.exists(&layout::path(name))? => {
+                    tracing::warn!("the stored copy of {} is damaged", id.name);
+                    disk.rename(&layout::path(name), &format!("{DAMAGED}/{name}"))?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+fn write(disk: &dyn Disk, document: &Document) -> io::Result<()> {
+    disk.remove(DRAFT)?;
+    let written = (disk.write(DRAFT, 0, &document.bytes)).and_then(|()| disk.sync(DRAFT));
+    if written.is_err() {
+        // On a full disk, the part that did fit would hold on to the last free space.
+        disk.remove(DRAFT)?;
+    }
+    written?;
+    disk.rename(DRAFT, &layout::path(&stored_name(document)))
+}
+
+/// Reads those of these plain files that exist, as revision 0. Each is as old as its file.
+pub async fn read_plain(
+    disk: &Arc<dyn Disk>,
+    files: Vec<String>,
+    now: SystemTime,
+) -> io::Result<Vec<Document>> {
+    offload(disk, move |disk| {
+        let mut documents = Vec::new();
+        for file in files {
+            if let Some(length) = disk.length(&file)?.filter(|it| *it > 0) {
+                crate::check_size(&file, length).map_err(io::Error::other)?;
+            }
+            let arrived = disk.modified(&file)?.map_or(now, |it| it.min(now));
+            let (bytes, name) = (disk.read(&file)?, Name::new(file, Revision::FIRST));
+            documents.extend(bytes.map(|it| Document::new(name, it, arrived)));
+        }
+        Ok(documents)
+    })
+    .await
+}

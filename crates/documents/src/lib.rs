@@ -1,0 +1,29 @@
+//! Live inputs as immutable documents, each with its sender's revision, such as `profiles@18.csv`.
+//!
+//! The revision alone decides which of two documents is the newer. So the same documents give the
+//! same inputs in any order of arrival, and two copies only have to exchange what they lack.
+//!
+//! [`Kept`] stores them. An [`Inlet`] takes them from a folder, the [`api`] or `flexgate deliver`,
+//! and answers each. What a document means, and whether it is valid, is up to a [`Role`].
+
+mod answer;
+pub mod api;
+mod document;
+mod exchange;
+mod holdings;
+mod inlet;
+mod judge;
+mod kept;
+mod layout;
+mod name;
+
+pub use answer::Answer;
+pub use document::{Document, Id};
+pub use exchange::Inventory;
+pub use holdings::{Holdings, REMEMBERED};
+pub use inlet::{Inlet, Numbering, Role, Stray, Troubles, request};
+pub use judge::{File, Files, Reader, Snapshot, accept, judge, parse};
+pub use kept::{Kept, read_plain};
+pub use layout::KEPT;
+pub use ledger::Revision;
+pub use name::{ACK, MARKER, Name, Sent, check_size, is_alike};
