@@ -13,7 +13,7 @@ use rstest::rstest;
 use summary::{Basis, Digest, Quality};
 use tokio::net::TcpSocket;
 
-use crate::stored::{FIRST, FOURTH, Release, SECOND, Stored, THIRD};
+use crate::stored::{FIFTH, FIRST, FOURTH, Release, SECOND, Stored, THIRD};
 
 const AREAS: [&str; 2] = ["east", "west"];
 /// It was open when the files were saved, with a full summary of each area.
@@ -32,8 +32,8 @@ pub struct Exchange {
     pub stored: Stored,
     pub admin: Client,
     running: Vec<(String, Child)>,
-    /// Keeps other tests off the replicas' ports.
-    _ports: [TcpSocket; 3],
+    /// Keeps other tests off its ports.
+    ports: Vec<TcpSocket>,
 }
 
 impl Exchange {
@@ -63,11 +63,15 @@ impl Exchange {
             admin: Client::connect(&admin).unwrap().giving_up_after(STUCK),
             stored,
             running: Vec::new(),
-            _ports: ports,
+            ports: ports.into(),
         };
         exchange.run_replicas();
         exchange.run("scheduler", "scheduler");
         exchange
+    }
+
+    pub fn keep(&mut self, ports: impl IntoIterator<Item = TcpSocket>) {
+        self.ports.extend(ports);
     }
 
     fn run_replicas(&mut self) {
@@ -224,7 +228,8 @@ impl Exchange {
     /// are projected from the stored readings, along the stored record of what was followed.
     pub async fn prepare(&self) -> Overview {
         let now = self.admin.overview().await.unwrap().cycle.start;
-        for area in AREAS {
+        let copies = ["east", "west", "standby"].into_iter();
+        for area in copies.filter(|it| self.stored.path(it).exists()) {
             let draft = self.stored.path("draft");
             fs::write(&draft, format!("time,p_mw,q_mvar\n{now},1.1,0.45\n")).unwrap();
             fs::rename(draft, self.stored.path(&format!("{area}/input/meter.csv"))).unwrap();
@@ -283,7 +288,7 @@ async fn carry_on(stored: Stored) -> Exchange {
 #[rstest]
 #[tokio::test]
 async fn an_old_exchange_carries_on_and_its_history_outlives_a_restart_and_a_wipe(
-    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
 ) {
     let mut exchange = carry_on(Stored::unpack(release)).await;
     exchange.stop();
@@ -472,7 +477,7 @@ async fn replicas_whose_pages_differ_each_keep_what_their_own_name() {
 #[rstest]
 #[tokio::test]
 async fn an_old_history_moves_whole_to_folders(
-    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
 ) {
     let stored = Stored::unpack(release);
     fs::create_dir(stored.path("store")).unwrap();
@@ -482,7 +487,9 @@ async fn an_old_history_moves_whole_to_folders(
 #[rstest]
 #[tokio::test]
 #[ignore = "needs an S3 server"]
-async fn s3_takes_an_old_history_whole(#[values(FIRST, SECOND, THIRD, FOURTH)] release: Release) {
+async fn s3_takes_an_old_history_whole(
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+) {
     let bucket = std::env::var("TEST_S3_STORE").unwrap();
     let store = format!("{bucket}\nprefix = '{:x}'", rand::random::<u64>());
     move_whole(Stored::unpack(release), &store).await;
@@ -545,7 +552,7 @@ async fn assert_retrieved(exchange: &Exchange, names: &[String]) {
 #[rstest]
 #[tokio::test]
 async fn an_old_archive_moves_whole_but_not_while_its_store_is_away(
-    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
 ) {
     let mut exchange = Exchange::start(Stored::unpack(release));
     let names = archive_to(&mut exchange, "folder = '../proofs'");

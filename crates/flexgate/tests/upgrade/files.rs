@@ -5,10 +5,12 @@ use grid::{Area, Complex, Conditions};
 use rstest::rstest;
 use summary::{Digest, Summary};
 
-use crate::stored::{FIRST, FOURTH, Release, SECOND, Stored, THIRD};
+use crate::stored::{FIFTH, FIRST, FOURTH, Release, SECOND, Stored, THIRD};
 
 #[rstest]
-fn an_old_summary_folder_is_proved_again(#[values(FIRST, SECOND, THIRD, FOURTH)] release: Release) {
+fn an_old_summary_folder_is_proved_again(
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+) {
     let said = Stored::unpack(release).succeed("check east/input --summary summarized");
     assert!(said.contains("full summary of east: 8 periods"), "{said}");
 }
@@ -63,8 +65,11 @@ fn a_stored_day_still_has_the_power_flows_that_were_proved() {
 }
 
 #[rstest]
-fn old_summaries_of_responding_equipment_are_proved_again(#[values(" --quick", "")] method: &str) {
-    let stored = Stored::responding();
+fn old_summaries_of_responding_equipment_are_proved_again(
+    #[values(FOURTH, FIFTH)] release: Release,
+    #[values(" --quick", "")] method: &str,
+) {
+    let stored = Stored::responding(release);
     for area in stored.areas() {
         stored.succeed(&format!("check {area} --summary {area}/summarized{method}"));
     }
@@ -73,7 +78,7 @@ fn old_summaries_of_responding_equipment_are_proved_again(#[values(" --quick", "
 /// There a fresh proof has least to spare over the old one.
 #[rstest]
 fn old_summaries_of_street_grids_are_proved_again(
-    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
 ) {
     let stored = Stored::street_grids(release);
     for area in ["plain", "doubted"] {
@@ -84,7 +89,7 @@ fn old_summaries_of_street_grids_are_proved_again(
 
 #[rstest]
 fn old_summaries_of_every_shape_are_proved_again(
-    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
     #[values("grid", "feeder", "doubted-feeder", "rings", "low-battery")] area: &str,
 ) {
     let stored = Stored::shapes(release);
@@ -211,7 +216,7 @@ fn an_old_summary_is_judged_by_its_own_rules_and_outdated_only_if_unsafe(
 }
 
 #[rstest]
-fn an_old_summary_folder_is_drawn(#[values(FIRST, SECOND, THIRD, FOURTH)] release: Release) {
+fn an_old_summary_folder_is_drawn(#[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release) {
     let stored = Stored::unpack(release);
     stored.succeed("plot summarized/summary.json --out plot.svg");
     assert!(stored.read("plot.svg").contains("<svg"));
@@ -219,7 +224,7 @@ fn an_old_summary_folder_is_drawn(#[values(FIRST, SECOND, THIRD, FOURTH)] releas
 
 #[rstest]
 fn an_old_summary_folder_gives_outputs_that_make_the_exchange(
-    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
 ) {
     let stored = Stored::unpack(release);
     stored.succeed(
@@ -248,7 +253,7 @@ fn an_old_summary_folder_gives_outputs_that_make_the_exchange(
 
 #[rstest]
 fn an_old_summary_is_followed_under_a_newer_forecast(
-    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
 ) {
     let (stored, file) = (Stored::unpack(release), "east/input/profiles.csv");
     let raised = |cell: &str| match cell.parse::<f64>() {
@@ -273,7 +278,7 @@ fn an_old_summary_is_followed_under_a_newer_forecast(
 
 #[rstest]
 fn old_evidence_audits_with_the_old_proof(
-    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
 ) {
     let stored = Stored::unpack(release);
     for (cycle, id) in stored.schedules() {
@@ -296,7 +301,7 @@ fn old_evidence_audits_with_the_old_proof(
 
 #[rstest]
 fn an_old_archive_proves_every_summary_that_a_schedule_named(
-    #[values(FIRST, SECOND, THIRD, FOURTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
 ) {
     let stored = Stored::unpack(release);
     for (cycle, _) in stored.schedules() {

@@ -2,6 +2,7 @@
 //! made. Never make them again with a later build: add that release's files beside them.
 
 mod exchange;
+mod fed;
 mod files;
 mod paired;
 mod stored;

@@ -1,4 +1,4 @@
-//! What the fourth release stored with a standby, object stores and lists in force.
+//! What releases stored with a standby, object stores and lists in force.
 
 use std::fs;
 
@@ -7,13 +7,13 @@ use rstest::rstest;
 use tokio::net::TcpSocket;
 
 use crate::exchange::{Exchange, reserve_port, restore_all};
-use crate::stored::Stored;
+use crate::stored::{FIFTH, FOURTH, Release, Stored};
 
 /// It was open when the files were saved.
 const OPEN_CYCLE: u64 = 21;
 
 /// Gives both copies of `east` the same keys, and a link that lasts while its ports are kept.
-fn link(stored: &Stored) -> [TcpSocket; 2] {
+pub fn link(stored: &Stored) -> [TcpSocket; 2] {
     let ports = [(); 2].map(|()| reserve_port());
     let mut config = stored.read("east/config.toml");
     config.truncate(config.find("[standby]").unwrap());
@@ -32,7 +32,7 @@ fn link(stored: &Stored) -> [TcpSocket; 2] {
 }
 
 /// `outages.csv` names the battery `short`.
-fn assert_outage_stands(stored: &Stored, copy: &str) {
+pub fn assert_outage_stands(stored: &Stored, copy: &str) {
     let outputs = stored.read(&format!("{copy}/state/outputs/devices.csv"));
     let table = grid::table::Table::parse("outputs", outputs.as_bytes(), &["id", "p_mw", "q_mvar"]);
     let table = table.unwrap();
@@ -46,9 +46,10 @@ fn assert_outage_stands(stored: &Stored, copy: &str) {
 #[rstest]
 #[tokio::test]
 async fn moved_history_statements_and_inputs_read_as_they_did(
+    #[values(FOURTH, FIFTH)] release: Release,
     #[values(false, true)] is_restored: bool,
 ) {
-    let stored = Stored::paired();
+    let stored = Stored::paired(release);
     if is_restored {
         restore_all(&stored);
     }
@@ -66,9 +67,10 @@ async fn moved_history_statements_and_inputs_read_as_they_did(
     }
 }
 
+#[rstest]
 #[tokio::test]
-async fn an_old_store_of_proofs_gives_each_back() {
-    let exchange = Exchange::start(Stored::paired());
+async fn an_old_store_of_proofs_gives_each_back(#[values(FOURTH, FIFTH)] release: Release) {
+    let exchange = Exchange::start(Stored::paired(release));
     let stored = &exchange.stored;
     fs::remove_dir_all(stored.path("east/archive")).unwrap();
     for (cycle, _) in stored.schedules() {
@@ -80,9 +82,10 @@ async fn an_old_store_of_proofs_gives_each_back() {
     }
 }
 
+#[rstest]
 #[tokio::test]
-async fn an_old_pair_carries_on_with_its_lists() {
-    let mut exchange = Exchange::start(Stored::paired());
+async fn an_old_pair_carries_on_with_its_lists(#[values(FOURTH, FIFTH)] release: Release) {
+    let mut exchange = Exchange::start(Stored::paired(release));
     let _ports = link(&exchange.stored);
     exchange.publish(OPEN_CYCLE).await;
     for copy in ["east", "west"] {
@@ -96,9 +99,12 @@ async fn an_old_pair_carries_on_with_its_lists() {
     assert_outage_stands(&exchange.stored, "east");
 }
 
+#[rstest]
 #[tokio::test]
-async fn an_old_standby_takes_over_with_its_lists_and_verifies_by_the_shipped_proof() {
-    let mut exchange = Exchange::start(Stored::paired());
+async fn an_old_standby_takes_over_with_its_lists_and_verifies_by_the_shipped_proof(
+    #[values(FOURTH, FIFTH)] release: Release,
+) {
+    let mut exchange = Exchange::start(Stored::paired(release));
     let _ports = link(&exchange.stored);
     exchange.publish(OPEN_CYCLE).await;
     exchange.run("area", "standby");

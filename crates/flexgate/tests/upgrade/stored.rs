@@ -12,6 +12,9 @@ pub struct Release {
     street_grids: &'static [u8],
     shapes: &'static [u8],
     kinds: &'static [u8],
+    /// Both are empty before the fourth release.
+    paired: &'static [u8],
+    responding: &'static [u8],
     /// What that release itself read from the stored exchange: one line a record.
     pub history: &'static str,
 }
@@ -23,7 +26,16 @@ macro_rules! release {
             street_grids: include_bytes!(concat!($commit, "/street-grids.tar.xz")),
             shapes: include_bytes!(concat!($commit, "/shapes.tar.xz")),
             kinds: include_bytes!(concat!($commit, "/kinds.tar.xz")),
+            paired: &[],
+            responding: &[],
             history: include_str!(concat!($commit, "/history.txt")),
+        }
+    };
+    ($commit:literal, paired) => {
+        Release {
+            paired: include_bytes!(concat!($commit, "/paired.tar.xz")),
+            responding: include_bytes!(concat!($commit, "/responding.tar.xz")),
+            ..release!($commit)
         }
     };
 }
@@ -31,7 +43,8 @@ macro_rules! release {
 pub const FIRST: Release = release!("fc1ba1d");
 pub const SECOND: Release = release!("0e0760a");
 pub const THIRD: Release = release!("59979ae");
-pub const FOURTH: Release = release!("7cef2689");
+pub const FOURTH: Release = release!("7cef2689", paired);
+pub const FIFTH: Release = release!("28777fa1", paired);
 
 pub struct Stored {
     folder: TempDir,
@@ -61,15 +74,22 @@ impl Stored {
         Self::of(release.kinds, "")
     }
 
-    /// The fourth release's exchange four cycles later. `east` has a `standby` and a store of `proofs`,
+    /// The stored exchange four cycles later. `east` has a `standby` and a store of `proofs`,
     /// its old history is in `store-1` and `store-2`, and every process has lists in force.
-    pub fn paired() -> Self {
-        Self::of(include_bytes!("7cef2689/paired.tar.xz"), FOURTH.history)
+    pub fn paired(release: Release) -> Self {
+        Self::of(release.paired, release.history)
     }
 
-    /// Areas with curves, regulators and loads that follow the voltage, summarised by the fourth release.
-    pub fn responding() -> Self {
-        Self::of(include_bytes!("7cef2689/responding.tar.xz"), "")
+    /// The fifth release's pair three cycles later still, with `gateway-east` and `gateway-standby`.
+    /// Its tie is back with `east`. Each copy got a correction of the meter that the other didn't, and
+    /// `east` has a third that it couldn't send.
+    pub fn fed() -> Self {
+        Self::of(include_bytes!("28777fa1/fed.tar.xz"), FIFTH.history)
+    }
+
+    /// Areas with curves, regulators and loads that follow the voltage, each with its `summarized`.
+    pub fn responding(release: Release) -> Self {
+        Self::of(release.responding, "")
     }
 
     /// `least` has a plant that the first release held below its least output.
