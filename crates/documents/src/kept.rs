@@ -115,6 +115,15 @@ impl Kept {
             .await
     }
 
+    /// Records that higher revisions may exist elsewhere.
+    pub async fn mark_shared(&self) -> io::Result<()> {
+        self.change(|writer, disk| match writer.holdings.is_shared() {
+            true => Ok(()),
+            false => writer.record(disk, vec![Fact::Shared]),
+        })
+        .await
+    }
+
     /// Makes the disk and the memory agree, as after the folder was restored or replaced. Each gets
     /// what it lacks.
     pub async fn mend(&self) -> io::Result<()> {

@@ -9,6 +9,7 @@
 mod answer;
 pub mod api;
 mod document;
+pub mod earlier;
 mod exchange;
 mod holdings;
 mod inlet;

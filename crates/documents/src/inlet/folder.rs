@@ -27,6 +27,8 @@ const BATCH_BYTES: usize = 256 << 20;
 pub(super) struct Folder {
     /// `None` before the first look.
     mended: Option<Instant>,
+    /// When the last look that took every document began.
+    looked: Option<SystemTime>,
     /// Entries that an errand has yet to answer.
     pub answering: BTreeSet<String>,
     /// Since when each marker has had no document.
@@ -44,7 +46,7 @@ enum Marked {
 
 impl Inlet {
     pub(super) async fn take_folder(&self, folder: &mut Folder) -> io::Result<()> {
-        let is_first = folder.mended.is_none();
+        let (is_first, began) = (folder.mended.is_none(), self.role.now());
         let is_due = folder.mended.is_none_or(|it| it.elapsed() >= MEND_EVERY);
         let entries = offload(self.kept.disk(), |disk| {
             disk.free_bytes()?;
@@ -56,7 +58,10 @@ impl Inlet {
             true => self.kept.mend().await,
             false => Ok(()),
         };
-        let taken = self.take_marked(folder, &entries, is_first).await;
+        let taken = self.take_marked(folder, &entries).await;
+        if taken.is_ok() {
+            folder.looked = Some(began);
+        }
         for entry in entries.iter().filter(|it| request::is_request(it)) {
             if folder.answering.insert(entry.clone()) {
                 self.start(Errand::Serve(entry.clone()));
@@ -71,22 +76,17 @@ impl Inlet {
         taken
     }
 
-    async fn take_marked(
-        &self,
-        folder: &mut Folder,
-        entries: &[String],
-        is_first: bool,
-    ) -> io::Result<()> {
+    async fn take_marked(&self, folder: &mut Folder, entries: &[String]) -> io::Result<()> {
         let marked = entries.iter().filter_map(|it| it.strip_suffix(MARKER));
         let marked = marked.filter(|it| !it.starts_with('.') && !folder.answering.contains(*it));
         let marked = Vec::from_iter(marked.map(String::from));
         folder.lone_markers.retain(|it, _| marked.contains(it));
         let (mut ready, mut bytes) = (Vec::new(), 0);
         for entry in marked {
-            let (now, own) = (self.role.now(), entry.clone());
-            let found = match Sent::parse(&entry, |it| self.role.reads(it)) {
+            let (span, own) = ((folder.looked, self.role.now()), entry.clone());
+            let found = match self.parse_name(&entry) {
                 Ok(Sent::Numbered(name)) => {
-                    let read = move |disk: &dyn Disk| Ok(read(disk, &own, name, now, is_first));
+                    let read = move |disk: &dyn Disk| Ok(read(disk, &own, name, span));
                     offload(self.kept.disk(), read).await?
                 }
                 Ok(Sent::Plain(file)) => Marked::Unfit(super::strays::plain_cause(&file)),
@@ -166,8 +166,14 @@ impl Inlet {
     }
 }
 
-/// One that `has_waited` through a stop is as old as its marker.
-fn read(disk: &dyn Disk, entry: &str, name: Name, now: SystemTime, has_waited: bool) -> Marked {
+/// It came between the last look and now. Its marker's date says when, which matters after a stop.
+fn read(
+    disk: &dyn Disk,
+    entry: &str,
+    name: Name,
+    span: (Option<SystemTime>, SystemTime),
+) -> Marked {
+    let (looked, now) = span;
     let read = || {
         let Some(length) = disk.length(entry)? else {
             return Ok(Marked::Missing);
@@ -178,7 +184,7 @@ fn read(disk: &dyn Disk, entry: &str, name: Name, now: SystemTime, has_waited: b
         // The answer to an earlier try must not pass for this one's.
         _ = disk.remove(&format!("{entry}{ACK}"));
         let marked = disk.modified(&format!("{entry}{MARKER}"))?;
-        let arrived = marked.filter(|_| has_waited).map_or(now, |it| it.min(now));
+        let arrived = marked.map_or(now, |it| it.max(looked.unwrap_or(it)).min(now));
         let document = disk.read(entry)?.map(|it| Document::new(name, it, arrived));
         io::Result::Ok(document.map_or(Marked::Missing, Marked::Ready))
     };

@@ -18,7 +18,7 @@ use ledger::Revision;
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::sleep;
 
-use crate::{Answer, Document, Holdings, Id, Kept, Name};
+use crate::{Answer, Document, Holdings, Id, Kept, Name, Sent};
 pub use strays::Stray;
 
 const POLL: Duration = Duration::from_millis(100);
@@ -32,6 +32,16 @@ pub trait Role: Send + Sync + 'static {
     /// Whether a plain name is one of its inputs. A numbered document of any name is kept, since a
     /// network may come before the settings that name it.
     fn reads(&self, file: &str) -> bool;
+
+    /// Refuses a file that can never be an input, so that none of its documents is kept.
+    fn check_file(&self, _file: &str) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Learns what has been delivered elsewhere, before sent files are numbered and judged.
+    fn catch_up(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
 
     /// What a plain name is numbered by, or why this copy can't number it.
     fn numbering(&self, file: &str) -> Result<Numbering, Answer>;
@@ -59,6 +69,11 @@ pub struct Numbering {
 
 impl Numbering {
     const AMENDMENTS: u64 = 1_000_000_000;
+
+    /// Whether a receiver chose this revision, at an incarnation of 1 or more.
+    pub fn gave(revision: Revision) -> bool {
+        revision.amendment > Self::AMENDMENTS
+    }
 
     /// The revision of a file's next plain name. It is below its feed's next number.
     pub fn next(self, holdings: &Holdings, file: &str) -> Revision {
@@ -121,6 +136,11 @@ impl Inlet {
         self.troubles.subscribe()
     }
 
+    /// Ends a file's alarm, since one of its documents has been accepted elsewhere.
+    pub fn end_alarm(&self, file: &str) {
+        (self.troubles).send_if_modified(|it| it.alarms.remove(file).is_some());
+    }
+
     /// Polls the folder, and answers what comes there.
     pub async fn run(&self) -> Infallible {
         let poll = async {
@@ -177,6 +197,11 @@ impl Inlet {
     fn start(&self, errand: Errand) {
         // The receiver lives as long as this.
         _ = self.errands.send(errand);
+    }
+
+    fn parse_name(&self, text: &str) -> Result<Sent, String> {
+        let name = Sent::parse(text, |it| self.role.reads(it))?;
+        self.role.check_file(name.file()).map(|()| name)
     }
 
     /// Refuses other bytes under a name that is taken.

@@ -67,6 +67,7 @@ impl Inlet {
             inlet: self,
             files: &files,
         };
+        self.role.catch_up().await;
         let _turn = self.turn.lock().await;
         if files.iter().any(|it| matches!(it.0, Sent::Plain(_))) {
             // A sender that gave up may since have sent a newer file, which this would be numbered
@@ -100,7 +101,7 @@ impl Inlet {
     fn parse(&self, files: &[(String, Arc<[u8]>)]) -> Result<Vec<Parsed>, String> {
         let mut seen = BTreeSet::new();
         let parse = |(text, bytes): &(String, Arc<[u8]>)| {
-            let name = Sent::parse(text, |it| self.role.reads(it))?;
+            let name = self.parse_name(text)?;
             check_size(name.file(), bytes.len() as u64)?;
             let revision = match &name {
                 Sent::Numbered(name) => Some(name.revision),
