@@ -7,7 +7,7 @@ use ledger::Revision;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use crate::{Document, Id, Name};
+use crate::{Answer, Document, Id, Name};
 
 /// How many retired documents of each file are remembered by name and digest.
 ///
@@ -93,6 +93,20 @@ impl Holdings {
     /// Whether copies have kept different bytes under this name.
     pub fn is_disputed(&self, name: &Name) -> bool {
         self.digests(name).len() > 1
+    }
+
+    /// Refuses other bytes under a name that is taken.
+    pub(crate) fn check_name(&self, id: &Id) -> Result<(), Answer> {
+        let taken = self.digests(&id.name);
+        if taken.is_empty() || taken.contains(&id.digest) {
+            return Ok(());
+        }
+        let highest = self.highest(&id.name.file).unwrap_or_default();
+        Err(Answer::Conflict(format!(
+            "{}: that revision has other bytes. Send it with a revision above {highest}, or raise \
+             the epoch if its feed has lost count",
+            id.name
+        )))
     }
 
     /// The highest revision of a file that was ever kept, valid or not.

@@ -8,6 +8,7 @@
 
 mod answer;
 pub mod api;
+mod deliver;
 mod document;
 pub mod earlier;
 mod exchange;
@@ -19,6 +20,7 @@ mod layout;
 mod name;
 
 pub use answer::Answer;
+pub use deliver::deliver;
 pub use document::{Document, Id};
 pub use exchange::Inventory;
 pub use holdings::{Holdings, REMEMBERED};

@@ -33,6 +33,8 @@ pub(super) struct Folder {
     pub answering: BTreeSet<String>,
     /// Since when each marker has had no document.
     lone_markers: BTreeMap<String, Instant>,
+    /// Entries that have markers, and couldn't be read at the last look.
+    pub unreadable: BTreeSet<String>,
     pub acks: Acks,
     pub strays: Strays,
 }
@@ -41,6 +43,8 @@ pub(super) struct Folder {
 enum Marked {
     Ready(Document),
     Unfit(String),
+    /// That may pass, so its marker stays.
+    Unreadable(String),
     Missing,
 }
 
@@ -81,6 +85,7 @@ impl Inlet {
         let marked = marked.filter(|it| !it.starts_with('.') && !folder.answering.contains(*it));
         let marked = Vec::from_iter(marked.map(String::from));
         folder.lone_markers.retain(|it, _| marked.contains(it));
+        folder.unreadable.clear();
         let (mut ready, mut bytes) = (Vec::new(), 0);
         for entry in marked {
             let (span, own) = ((folder.looked, self.role.now()), entry.clone());
@@ -98,6 +103,15 @@ impl Inlet {
                     ready.push((entry, document));
                 }
                 Marked::Unfit(cause) => self.turn_away(folder, entry, cause).await?,
+                Marked::Unreadable(cause) => {
+                    folder.strays.explain(&entry, &cause);
+                    folder.unreadable.insert(entry.clone());
+                    if !entries.contains(&format!("{entry}{ACK}")) {
+                        let answer = Answer::Unsaved(cause);
+                        let write = move |disk: &dyn Disk| acks::write(disk, &entry, &answer);
+                        offload(self.kept.disk(), write).await?;
+                    }
+                }
                 Marked::Missing => {
                     let since = folder.lone_markers.entry(entry.clone());
                     let is_late = since.or_insert_with(Instant::now).elapsed() >= MARKER_PATIENCE;
@@ -142,7 +156,7 @@ impl Inlet {
         let holdings = self.kept.settled().await;
         let mut taken = Vec::new();
         for (entry, document) in ready {
-            match self.check_name(&holdings, &document.id) {
+            match holdings.check_name(&document.id) {
                 Ok(()) => taken.push((entry, document)),
                 Err(answer) => {
                     self.note_answer(&document.id.name, &answer);
@@ -181,12 +195,12 @@ fn read(
         if let Err(cause) = check_size(&name.file, length) {
             return Ok(Marked::Unfit(cause));
         }
-        // The answer to an earlier try must not pass for this one's.
-        _ = disk.remove(&format!("{entry}{ACK}"));
         let marked = disk.modified(&format!("{entry}{MARKER}"))?;
         let arrived = marked.map_or(now, |it| it.max(looked.unwrap_or(it)).min(now));
         let document = disk.read(entry)?.map(|it| Document::new(name, it, arrived));
+        // The answer to an earlier try must not pass for this one's.
+        _ = disk.remove(&format!("{entry}{ACK}"));
         io::Result::Ok(document.map_or(Marked::Missing, Marked::Ready))
     };
-    read().unwrap_or_else(|error| Marked::Unfit(format!("{entry}: it can't be read: {error}")))
+    read().unwrap_or_else(|error| Marked::Unreadable(format!("{entry}: it can't be read: {error}")))
 }

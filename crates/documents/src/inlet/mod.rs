@@ -204,20 +204,6 @@ impl Inlet {
         self.role.check_file(name.file()).map(|()| name)
     }
 
-    /// Refuses other bytes under a name that is taken.
-    fn check_name(&self, holdings: &Holdings, id: &Id) -> Result<(), Answer> {
-        let taken = holdings.digests(&id.name);
-        if taken.is_empty() || taken.contains(&id.digest) {
-            return Ok(());
-        }
-        let highest = holdings.highest(&id.name.file).unwrap_or_default();
-        Err(Answer::Conflict(format!(
-            "{}: that revision has other bytes. Send it with a revision above {highest}, or raise \
-             the epoch if its feed has lost count",
-            id.name
-        )))
-    }
-
     fn note_answer(&self, Name { file, .. }: &Name, answer: &Answer) {
         self.troubles.send_if_modified(|troubles| match answer {
             Answer::Accepted => troubles.alarms.remove(file).is_some(),

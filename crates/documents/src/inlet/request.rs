@@ -43,9 +43,9 @@ pub struct Request<'a> {
 }
 
 impl<'a> Request<'a> {
-    pub fn leave(disk: &'a dyn Disk, files: &Files) -> io::Result<Self> {
+    pub fn leave(disk: &'a dyn Disk, files: &[(String, Arc<[u8]>)]) -> io::Result<Self> {
         let entry = format!("{PREFIX}{:016x}", rand::random::<u64>());
-        REQUEST.save(disk, &entry, files)?;
+        REQUEST.save(disk, &entry, &files)?;
         Ok(Self { disk, entry })
     }
 

@@ -85,7 +85,7 @@ impl Inlet {
                 }
             };
             let document = Document::new(name, bytes.clone(), self.role.now());
-            (self.check_name(&holdings, &document.id))
+            (holdings.check_name(&document.id))
                 .inspect_err(|it| self.note_answer(&document.id.name, it))?;
             documents.push(document);
         }

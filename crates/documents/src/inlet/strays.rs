@@ -75,7 +75,8 @@ impl Inlet {
             .iter()
             .filter(|it| !it.starts_with('.') && !it.ends_with(ACK))
         {
-            if !folder.answering.contains(entry) && !is_marked(entry) {
+            let is_due = is_marked(entry) && !folder.unreadable.contains(entry);
+            if !is_due && !folder.answering.contains(entry) {
                 let file = self.meant_as(entry, &holdings);
                 meant.extend(file.map(|it| (entry.clone(), it)));
             }

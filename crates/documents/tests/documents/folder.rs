@@ -220,3 +220,17 @@ async fn only_a_document_that_waited_through_a_stop_is_as_old_as_its_marker() {
     let is_old = holdings.documents().map(|it| it.arrived <= earlier);
     assert_eq!(Vec::from_iter(is_old), [true, false]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_document_that_cannot_be_read_is_refused_until_it_can() {
+    let disk = Arc::new(SimulatedDisk::new(1));
+    drop_in(&*disk, "outages@1.csv", "b1");
+    disk.spoil("outages@1.csv", 0..1);
+    let rig = Rig::on(disk.clone()).await;
+    wait(1.0).await;
+    assert!(rig.strays()[0].contains("can't be read"));
+    assert!(rig.ack("outages@1.csv").starts_with("503"));
+    disk.spoil("outages@1.csv", 0..0);
+    wait(1.0).await;
+    assert!(rig.strays().is_empty() && rig.ack("outages@1.csv").starts_with("200"));
+}

@@ -8,6 +8,7 @@ mod audit;
 mod check;
 mod cluster;
 mod console;
+mod deliver;
 mod dispatch;
 mod drill;
 mod explain;
@@ -76,7 +77,9 @@ pub enum Command {
     Status(status::Args),
     /// Write what areas were asked for, what they delivered and what they are owed
     Statement(statement::Args),
-    /// List or fetch the schedulers' inputs: those in force, or those that a schedule used
+    /// Give files to an area or a scheduler on this machine
+    Deliver(deliver::Args),
+    /// List or fetch the inputs in force, or those that a schedule used
     Inputs(inputs::Args),
     /// Solve a saved cycle against edited inputs, and show what changes
     Study(study::Args),
@@ -113,6 +116,7 @@ impl Command {
             Self::Admin(args) => admin::run(args),
             Self::Status(args) => status::run(args),
             Self::Statement(args) => statement::run(args),
+            Self::Deliver(args) => deliver::run(args),
             Self::Inputs(args) => inputs::run(args),
             Self::Study(args) => study::run(args),
             Self::Audit(args) => audit::run(args),
