@@ -8,7 +8,7 @@ pub const MAX_TEXT_BYTES: usize = 1000;
 pub const MAX_ALARMS: usize = 16;
 /// The most tokens in [`crate::Claim::succeeds`].
 pub const MAX_SUCCEEDED: usize = 16;
-const MAX_NOTE_BYTES: usize = 4096;
+pub const MAX_NOTE_BYTES: usize = 65536;
 pub(crate) const MAX_TIES_PER_AREA: usize = 256;
 /// Far past any real exchange or price, and small enough that no sum overflows.
 pub(crate) const MAX_MAGNITUDE: f64 = 1e9;

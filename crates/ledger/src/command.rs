@@ -32,7 +32,7 @@ impl Entry {
 /// A copy of a command may come at any later time, and does no harm. Add new ones at the end: the log stores the position.
 ///
 /// An entry must always come to what it first did. So a rule that changes gets a new command, and
-/// the `Old` one (of log version 3) or the `V4` to `V6` one is only ever read from a log.
+/// the `Old` one (of log version 3) or the `V4` to `V7` one is only ever read from a log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Begin(Begin),
@@ -74,8 +74,7 @@ pub enum Command {
     RevokeAll(crate::RevokeAll),
     /// With the ledger's revision before it was first sent.
     RemoveTie(RemoveTie, u64),
-    /// With the gate's delay, as its sender saw it.
-    Close(Close, u32),
+    CloseV7(Close, u32),
     SkipV6(Skip),
     SubmitV5(Submit, Option<Limits>),
     /// With the limits that its summary was checked against.
@@ -83,7 +82,7 @@ pub enum Command {
     /// With the ledger's revision before it was first sent.
     SetStanding(SetStanding, u64),
     PublishV6(Publish, Particulars),
-    Deliver(crate::Deliver),
+    DeliverV7(crate::DeliverV7),
     /// With whether the leader has found the active copy unheard.
     Claim(crate::Claim, bool),
     Renew(crate::Renewed),
@@ -96,7 +95,7 @@ pub enum Command {
     /// From any replica that has mended an object in a store.
     DoubtStores,
     DeclareV6(Declare, bool, MeteringV6),
-    NoteInputs(crate::NoteInputs),
+    NoteInputsV7(crate::NoteInputs),
     /// With whether its base is the meter's own figure, sections and all.
     Declare(Declare, bool, crate::Metering),
     AddReadings(crate::AddReadings),
@@ -111,6 +110,10 @@ pub enum Command {
     Sweep(crate::Sweep),
     /// The leader's own, before the first write after a restore or an override.
     DoubtTies,
+    Deliver(crate::Deliver),
+    NoteInputs(crate::NoteInputs),
+    /// With the gate's delay, as its sender saw it.
+    Close(Close, u32),
 }
 
 /// Opens cycle 1.

@@ -9,23 +9,47 @@ use summary::{Basis, FallbackReason, Part, Schedule, StoredSummary};
 use crate::outcome::require;
 use crate::{Cycle, Refusal, Rule, Target, Terms};
 
-/// All that a scheduler may build on.
+/// All that a scheduler may build on. Until log version 8 it had no drifts, and `D` was `()`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Frozen {
+pub struct Frozen<D = Option<f64>> {
     pub cycle: Cycle,
     /// How many times it has been frozen again.
     pub refreezes: u32,
-    pub areas: BTreeMap<String, FrozenArea>,
+    #[serde(bound(deserialize = "D: Deserialize<'de> + Default"))]
+    pub areas: BTreeMap<String, FrozenArea<D>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FrozenArea {
+pub struct FrozenArea<D = Option<f64>> {
     pub basis: Basis,
     /// The declared base, plus the tie sections that the area feeds.
     pub fallback: [f64; 2],
     /// The feeding area of each of its ties.
     pub ties: BTreeMap<String, String>,
     pub terms: Terms,
+    /// The last [`crate::Metering::drift_mva`] that it had declared when the gate closed.
+    #[serde(default)]
+    pub drift_mva: D,
+}
+
+impl<D> Frozen<D> {
+    pub(crate) fn without_drifts<E: Default>(self) -> Frozen<E> {
+        let areas = self.areas.into_iter().map(|(id, it)| {
+            let area = FrozenArea {
+                basis: it.basis,
+                fallback: it.fallback,
+                ties: it.ties,
+                terms: it.terms,
+                drift_mva: E::default(),
+            };
+            (id, area)
+        });
+        Frozen {
+            cycle: self.cycle,
+            refreezes: self.refreezes,
+            areas: areas.collect(),
+        }
+    }
 }
 
 impl Frozen {

@@ -175,6 +175,21 @@ impl Ledger {
         Ok(Reply::Done)
     }
 
+    pub(crate) fn close_with_drifts(
+        &mut self,
+        close: Close,
+        delay_s: u32,
+        step: &mut Step,
+    ) -> Outcome {
+        let reply = self.close(close, delay_s, step)?;
+        if let (Reply::Done, Some(frozen)) = (reply, &mut self.frozen) {
+            for (id, area) in &mut frozen.areas {
+                area.drift_mva = self.accounts.declared_drift_mva(id);
+            }
+        }
+        Ok(reply)
+    }
+
     pub(crate) fn close(&mut self, close: Close, delay_s: u32, step: &mut Step) -> Outcome {
         let cycle = self.cycle_mut(close.cycle)?;
         if cycle.closed_at.is_some() {
@@ -212,6 +227,7 @@ impl Ledger {
                 fallback: self.fallback_exchange(id),
                 ties: self.feeders(id),
                 terms: self.areas[id].terms.clone(),
+                drift_mva: None,
             };
             if let Basis::Fallback(reason) = frozen.basis {
                 let detail = format!("on fallback, because {reason}");
@@ -226,9 +242,9 @@ impl Ledger {
         let mut frozen = self.frozen.iter().flat_map(|it| &it.areas);
         let is_major = self.is_overruled()
             || frozen.any(|(id, then)| then.basis.version().is_some() && self.is_stale(id, then));
-        let is_allowed = is_major || self.v7.minor_refreezes < MAX_REFREEZES;
+        let is_allowed = is_major || self.minor_refreezes < MAX_REFREEZES;
         let is_refrozen = is_allowed && self.freeze_stale(true, step);
-        self.v7.minor_refreezes += u32::from(is_refrozen && !is_major);
+        self.minor_refreezes += u32::from(is_refrozen && !is_major);
         is_refrozen
     }
 
@@ -250,7 +266,10 @@ impl Ledger {
         let stale = self.freeze(stale.map(|(id, _)| id), step);
         let count = stale.len() + members - frozen.areas.len();
         if count > 0 {
-            frozen.areas.extend(stale);
+            for (id, now) in stale {
+                let drift_mva = frozen.areas[&id].drift_mva;
+                frozen.areas.insert(id, FrozenArea { drift_mva, ..now });
+            }
             frozen.refreezes += 1;
             let detail = format!("frozen again: {count} areas went stale after the gate");
             step.announce(EventKind::Refrozen, detail);
@@ -343,7 +362,7 @@ impl Ledger {
             step.announce(EventKind::Alarm, alarm.clone());
         }
         self.book(&frozen, &particulars.targets, next, step);
-        step.records.push(Record::Frozen(frozen));
+        step.records.push(frozen.into());
         self.end(cycle, Some(schedule), next, step)
     }
 
@@ -410,7 +429,7 @@ impl Ledger {
             area.note_wait(step.at);
         }
         self.overruled.clear();
-        self.v7.minor_refreezes = 0;
+        self.minor_refreezes = 0;
         let number = cycle.number + 1;
         let ended = Ended {
             cycle,

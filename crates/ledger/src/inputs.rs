@@ -10,7 +10,9 @@ use summary::Digest;
 
 use crate::outcome::require;
 use crate::record::Step;
-use crate::{EventKind, Ledger, MAX_REFREEZES, Outcome, Particulars, Record, Refusal, Reply};
+use crate::{
+    EventKind, Ledger, MAX_REFREEZES, Outcome, Particulars, Record, Refusal, Reply, Revision,
+};
 
 /// Removed ones count too, since they are remembered.
 pub const MAX_INPUT_FILES: usize = 32;
@@ -35,7 +37,8 @@ pub struct InputFile {
     /// The version of the set that last changed it.
     pub version: u64,
     pub by: String,
-    /// When it reached its sender, as that one says.
+    pub revision: Revision,
+    /// When it reached its sender, as that one says. It orders nothing.
     pub dated: Timestamp,
     /// The first eight bytes of its earlier digests, oldest first. History leaves them out.
     pub former: Vec<u64>,
@@ -54,6 +57,8 @@ pub struct Delivered {
     /// `None` removes the file.
     pub digest: Option<Digest>,
     pub bytes: u64,
+    /// `None` takes the next amendment of the one that stands.
+    pub revision: Option<Revision>,
     pub dated: Timestamp,
 }
 
@@ -69,6 +74,30 @@ fn prefix(digest: Digest) -> u64 {
     u64::from_be_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
 }
 
+impl Delivered {
+    fn is(&self, file: &InputFile) -> bool {
+        (self.revision, self.digest) == (Some(file.revision), file.digest)
+    }
+
+    fn check_after(&self, name: &str, file: &InputFile) -> Result<(), Refusal> {
+        let Some(revision) = self.revision.filter(|_| !self.is(file)) else {
+            return Ok(());
+        };
+        let standing = file.revision;
+        require!(
+            revision != standing,
+            Revision,
+            "revision {revision} of {name} has other bytes: send this file under a higher one"
+        );
+        require!(
+            revision > standing,
+            Revision,
+            "{name} is at revision {standing}, which is above {revision}"
+        );
+        Ok(())
+    }
+}
+
 impl Inputs {
     /// Whether the file has had this content, and then another. A folder that holds it may be an old one.
     pub fn had(&self, name: &str, digest: Digest) -> bool {
@@ -82,10 +111,15 @@ impl Inputs {
     /// Gives [`Reply::Repeat`] for a delivery that has been made, and whose files still stand.
     pub fn admit(&self, deliver: &Deliver) -> Outcome {
         let is_made = |(name, change): (&String, &Delivered)| {
-            self.files.get(name).is_some_and(|file| {
-                (file.version - 1, &file.by, file.digest, file.dated)
-                    == (deliver.previous, &deliver.by, change.digest, change.dated)
-            })
+            self.files
+                .get(name)
+                .is_some_and(|file| match change.revision {
+                    Some(_) => change.is(file),
+                    None => {
+                        (file.version - 1, &file.by, file.digest, file.dated)
+                            == (deliver.previous, &deliver.by, change.digest, change.dated)
+                    }
+                })
         };
         require!(
             !deliver.changes.is_empty(),
@@ -94,6 +128,9 @@ impl Inputs {
         );
         if deliver.changes.iter().all(is_made) {
             return Ok(Reply::Repeat);
+        }
+        for (name, change) in &deliver.changes {
+            (self.files.get(name)).map_or(Ok(()), |file| change.check_after(name, file))?;
         }
         require!(
             deliver.previous == self.version,
@@ -130,10 +167,25 @@ impl Ledger {
     }
 
     pub(crate) fn deliver(&mut self, deliver: Deliver, step: &mut Step) -> Outcome {
+        self.take_delivery(
+            deliver,
+            |cycle, inputs| Record::Inputs { cycle, inputs },
+            step,
+        )
+    }
+
+    pub(crate) fn take_delivery(
+        &mut self,
+        mut deliver: Deliver,
+        record: fn(u64, Inputs) -> Record,
+        step: &mut Step,
+    ) -> Outcome {
         if self.inputs.admit(&deliver)? == Reply::Repeat {
             return Ok(Reply::Repeat);
         }
         let version = deliver.previous + 1;
+        let files = &self.inputs.files;
+        (deliver.changes).retain(|name, change| !files.get(name).is_some_and(|it| change.is(it)));
         for (name, change) in deliver.changes {
             let file = self.inputs.files.entry(name).or_default();
             let mut former = std::mem::take(&mut file.former);
@@ -145,6 +197,7 @@ impl Ledger {
                 bytes: change.bytes,
                 version,
                 by: deliver.by.clone(),
+                revision: change.revision.unwrap_or(file.revision.amended()),
                 dated: change.dated,
                 former,
             };
@@ -153,8 +206,8 @@ impl Ledger {
         // Every area can read the timeline, so it names no file.
         let detail = format!("{} delivered version {version} of the inputs", deliver.by);
         step.announce(EventKind::Upkeep, detail);
-        let (cycle, inputs) = (step.cycle, self.inputs.without_former());
-        step.records.push(Record::Inputs { cycle, inputs });
+        step.records
+            .push(record(step.cycle, self.inputs.without_former()));
         Ok(Reply::Done)
     }
 

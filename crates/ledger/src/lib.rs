@@ -16,6 +16,7 @@ mod gate;
 mod horizon;
 mod inputs;
 mod lineage;
+mod old_inputs;
 mod old_rules;
 mod orders;
 mod outcome;
@@ -41,16 +42,17 @@ use serde::{Deserialize, Serialize};
 
 pub use accounts::{
     AddReadings, Booked, Booking, Course, Line, MAX_READINGS, Mean, MeterReading, Metered,
-    MeteredV6, Metering, Target, mark_whole_periods, period_of, samples_under, statement,
+    MeteredV6, Metering, Rank, Target, mark_whole_periods, period_of, samples_under, statement,
 };
 pub use bounds::check_summary;
-pub use checks::{MAX_ALARMS, MAX_SUCCEEDED, MAX_TEXT_BYTES, check_name};
+pub use checks::{MAX_ALARMS, MAX_NOTE_BYTES, MAX_SUCCEEDED, MAX_TEXT_BYTES, check_name};
 pub use command::*;
 pub use frozen::{Frozen, FrozenArea, check_setpoints};
 pub use gate::{Cycle, Ended, MAX_REFREEZES, check_first_start};
 pub use horizon::{Audit, Extent, Horizon, Mark, Move};
 pub use inputs::{BY_ADMIN, Deliver, Delivered, InputFile, Inputs, MAX_INPUT_FILES};
 pub use lineage::{Certify, Descendant};
+pub use old_inputs::{DeliverV7, InputsV7};
 pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use presence::{Attendance, Claim, NoteInputs, Presence, Pulse};
 pub use published::Published;
@@ -109,14 +111,6 @@ pub struct Ledger {
     accounts: accounts::Accounts,
     /// By area.
     noted_inputs: BTreeMap<String, NoteInputs>,
-    /// A snapshot has it after the rest, which is all that one of log version 6 has.
-    #[serde(skip)]
-    v7: SinceV7,
-}
-
-/// The state that log version 7 added. No entry of an older log changes it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct SinceV7 {
     meters: accounts::Meters,
     /// How many of the present cycle's refreezes count towards [`MAX_REFREEZES`].
     minor_refreezes: u32,
@@ -125,6 +119,8 @@ struct SinceV7 {
     /// [`Sweep::unaware_before`], by identity and by the order's time.
     revocation_reaches: BTreeMap<String, BTreeMap<jiff::Timestamp, jiff::Timestamp>>,
     unconfirmed_ties: BTreeMap<String, unconfirmed::Unconfirmed>,
+    /// By area, the highest among its present operator's meter rows.
+    meter_revisions: BTreeMap<String, Revision>,
 }
 
 impl Ledger {
@@ -186,11 +182,15 @@ impl Ledger {
             Command::Reject(stamp, cause) => self.reject(stamp, cause, step),
             Command::Switch(by, switch) => self.switch(by, switch, step),
             Command::DoubtTies => self.doubt_ties(step),
-            Command::NoteInputs(note) => self.note_inputs(note, step),
+            Command::NoteInputs(note) => {
+                let last = self.noted_inputs.get(&note.stamp.area);
+                let is_news = last.is_none_or(|it| it.inputs != note.inputs);
+                self.note_inputs(note, is_news, step)
+            }
             Command::SetAlarms(set) => self.set_alarms(set, step),
             Command::Report(report) => self.report(report, step),
             Command::Delay(delay) => self.delay(delay, step),
-            Command::Close(close, delay_s) => self.close(close, delay_s, step),
+            Command::Close(close, delay_s) => self.close_with_drifts(close, delay_s, step),
             Command::Deliver(deliver) => self.deliver(deliver, step),
             Command::Publish(publish, mut particulars) => {
                 self.waive_late_inputs(&mut particulars, step.at);
@@ -238,6 +238,9 @@ impl Ledger {
                 self.publish(publish, particulars, Self::refreeze_v6, step)
             }
             Command::SkipV6(skip) => self.skip(skip, step),
+            Command::CloseV7(close, delay_s) => self.close(close, delay_s, step),
+            Command::DeliverV7(deliver) => self.deliver_v7(deliver, step),
+            Command::NoteInputsV7(note) => self.note_inputs(note, true, step),
         }
     }
 }

@@ -137,11 +137,11 @@ impl Lineages {
 
 impl Ledger {
     pub fn is_in_use(&self, serial: &str, renewal: Digest) -> bool {
-        (self.v7.lineages.find(serial, renewal)).is_some_and(|it| it.stage != Stage::Unused)
+        (self.lineages.find(serial, renewal)).is_some_and(|it| it.stage != Stage::Unused)
     }
 
     pub fn has_renewal(&self, serial: &str, digest: Digest) -> bool {
-        self.v7.lineages.find(serial, digest).is_some()
+        self.lineages.find(serial, digest).is_some()
             || (self.renewals.get(serial).into_iter().flatten()).any(|it| it.0 == digest)
     }
 
@@ -173,15 +173,15 @@ impl Ledger {
     }
 
     pub fn tolerates(&self, renewal: Digest) -> bool {
-        self.v7.lineages.tolerated.contains(&renewal)
+        self.lineages.tolerated.contains(&renewal)
     }
 
     pub fn early_certificates(&self, identity: &str) -> impl Iterator<Item = &String> {
-        self.v7.lineages.early.get(identity).into_iter().flatten()
+        self.lineages.early.get(identity).into_iter().flatten()
     }
 
     fn gap(&self, era: u64, now: Timestamp) -> Timestamp {
-        match self.v7.lineages.gap {
+        match self.lineages.gap {
             Some((known, gap)) if era <= known => gap,
             None if self.renewals.is_empty() => {
                 Timestamp::from_second(era as i64).map_or(now, |it| it.min(now))
@@ -198,8 +198,7 @@ impl Ledger {
             Certify::Tolerate(used) => self.tolerate(&used, step),
             Certify::EndLines(renewed, ends) => self.end_lines(&renewed, &ends, step),
             Certify::NoteEarly { identity, serial } => {
-                self.v7
-                    .lineages
+                self.lineages
                     .early
                     .entry(identity)
                     .or_default()
@@ -235,7 +234,7 @@ impl Ledger {
     }
 
     fn end_lines(&mut self, new: &Renewed, ends: &[Digest], step: &mut Step) -> Outcome {
-        let lineage = self.v7.lineages.by_serial.get_mut(&new.serial);
+        let lineage = self.lineages.by_serial.get_mut(&new.serial);
         let links = lineage.into_iter().flat_map(|it| &mut it.links);
         (links.filter(|it| ends.contains(&it.digest))).for_each(|it| it.stage = Stage::Spare);
         let detail = format!(
@@ -247,7 +246,7 @@ impl Ledger {
     }
 
     fn tolerate(&mut self, used: &Descendant, step: &mut Step) -> Outcome {
-        let (renewed, all) = (&used.renewed, &mut self.v7.lineages.tolerated);
+        let (renewed, all) = (&used.renewed, &mut self.lineages.tolerated);
         if all.insert(renewed.digest) {
             let detail = format!(
                 "{} has a renewed certificate that is not on record: give it a new one before any replica is rotated or replaced",
@@ -282,7 +281,6 @@ impl Ledger {
     /// A copy, since a refusal must change nothing.
     fn lineage_of(&self, renewed: &Renewed, now: Timestamp) -> Lineage {
         let mut lineage = self
-            .v7
             .lineages
             .by_serial
             .get(&renewed.serial)
@@ -300,7 +298,7 @@ impl Ledger {
 
     fn keep_lineage(&mut self, of: &Descendant, lineage: Lineage, step: &Step) -> Outcome {
         let gap = Some((of.era, self.gap(of.era, step.at)));
-        let lineages = &mut self.v7.lineages;
+        let lineages = &mut self.lineages;
         lineages.gap = lineages.gap.max(gap);
         lineages
             .by_serial
@@ -361,7 +359,7 @@ mod tests {
         let ledger = &mut Ledger::default();
         assert!(renews(ledger, 50, None, "active"));
         assert!(takes(ledger, 50, Certify::Use(signed("active", 50))));
-        (ledger.v7.lineages.by_serial.values_mut()).for_each(|it| it.has_had_standby = true);
+        (ledger.lineages.by_serial.values_mut()).for_each(|it| it.has_had_standby = true);
         assert!((0..40).all(|count| renews(ledger, 51, None, &count.to_string())));
         assert!(ledger.renewals().any(|it| it == Digest::of(b"active")));
         assert_eq!(ledger.renewals().count(), 1 + UNUSED_KEPT);

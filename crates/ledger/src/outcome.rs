@@ -52,6 +52,8 @@ pub enum Rule {
     Inputs,
     /// Another copy of the area is running. Wait, and claim it again.
     Active,
+    /// A file stands under a higher revision, or under the same one with other bytes.
+    Revision,
 }
 
 impl Rule {

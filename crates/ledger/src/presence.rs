@@ -138,7 +138,13 @@ impl Ledger {
         Ok(reply)
     }
 
-    pub(crate) fn note_inputs(&mut self, note: NoteInputs, step: &mut Step) -> Outcome {
+    /// One that is no news is fenced all the same, so it shows its sender that it still runs the area.
+    pub(crate) fn note_inputs(
+        &mut self,
+        note: NoteInputs,
+        is_news: bool,
+        step: &mut Step,
+    ) -> Outcome {
         let (stamp, last) = (&note.stamp, self.noted_inputs.get(&note.stamp.area));
         let last = last.filter(|it| it.stamp.incarnation == stamp.incarnation);
         let mut counter = last.map_or(0, |it| it.stamp.counter);
@@ -146,8 +152,10 @@ impl Ledger {
         if !advance(&mut counter, stamp)? {
             return Ok(Reply::Repeat);
         }
-        let detail = "noted new inputs for its other copy".into();
-        area.tell(&stamp.area, step, EventKind::Upkeep, detail);
+        if is_news {
+            let detail = "noted new inputs for its other copy".into();
+            area.tell(&stamp.area, step, EventKind::Upkeep, detail);
+        }
         self.noted_inputs.insert(stamp.area.clone(), note);
         Ok(Reply::Done)
     }

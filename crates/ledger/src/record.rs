@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use crate::accounts::FiledRows;
-use crate::{Booked, Ended, Frozen, Inputs, Metered, MeteredV6, Report, Version};
+use crate::{Booked, Ended, Frozen, Inputs, InputsV7, Metered, MeteredV6, Report, Version};
 
 /// One row of the archive. Add new kinds at the end: the archive stores the position.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,14 +15,13 @@ pub enum Record {
         version: Version,
     },
     Ended(Ended),
-    /// The state that a published schedule was judged against.
-    Frozen(Frozen),
+    /// The same as [`Self::Frozen`], where no area has a drift. So an older log leaves the records that it first did.
+    FrozenV7(Frozen<()>),
     Report(Report),
     Event(Event),
-    /// A version of the schedulers' inputs, and the cycle in which it was delivered.
-    Inputs {
+    InputsV7 {
         cycle: u64,
-        inputs: Inputs,
+        inputs: InputsV7,
     },
     /// Never stored. It has the archive make a page of the shelf's records before this cycle.
     Seal(Shelf, u64),
@@ -30,6 +29,13 @@ pub enum Record {
     MeteredV6(MeteredV6),
     Metered(Metered),
     Rows(FiledRows),
+    /// A version of the schedulers' inputs, and the cycle in which it was delivered.
+    Inputs {
+        cycle: u64,
+        inputs: Inputs,
+    },
+    /// The state that a published schedule was judged against.
+    Frozen(Frozen),
 }
 
 /// Each kind of record is archived apart, so that a query reads only its own kind.
@@ -46,15 +52,24 @@ pub enum Shelf {
     Rows,
 }
 
+impl From<Frozen> for Record {
+    fn from(frozen: Frozen) -> Self {
+        match frozen.areas.values().any(|it| it.drift_mva.is_some()) {
+            true => Self::Frozen(frozen),
+            false => Self::FrozenV7(frozen.without_drifts()),
+        }
+    }
+}
+
 impl Record {
     pub fn shelf(&self) -> Shelf {
         match self {
             Self::Version { .. } => Shelf::Versions,
             Self::Ended(_) => Shelf::Ended,
-            Self::Frozen(_) => Shelf::Frozen,
+            Self::Frozen(_) | Self::FrozenV7(_) => Shelf::Frozen,
             Self::Report(_) => Shelf::Reports,
             Self::Event(_) => Shelf::Events,
-            Self::Inputs { .. } => Shelf::Inputs,
+            Self::Inputs { .. } | Self::InputsV7 { .. } => Shelf::Inputs,
             Self::Seal(shelf, _) => *shelf,
             Self::Booked(_) => Shelf::Booked,
             Self::MeteredV6(_) | Self::Metered(_) => Shelf::Metered,
@@ -68,9 +83,12 @@ impl Record {
             Self::Version { version, .. } => version.cycle,
             Self::Ended(ended) => ended.cycle.number,
             Self::Frozen(frozen) => frozen.cycle.number,
+            Self::FrozenV7(frozen) => frozen.cycle.number,
             Self::Report(report) => report.cycle,
             Self::Event(event) => event.cycle,
-            Self::Inputs { cycle, .. } | Self::Seal(_, cycle) => *cycle,
+            Self::Inputs { cycle, .. } | Self::InputsV7 { cycle, .. } | Self::Seal(_, cycle) => {
+                *cycle
+            }
             Self::Booked(booked) => booked.cycle,
             Self::MeteredV6(metered) => metered.cycle,
             Self::Metered(metered) => metered.cycle,
@@ -83,14 +101,27 @@ impl Record {
         match self {
             Self::Version { version, .. } => vec![version.digest],
             Self::Ended(ended) => ended.schedule.iter().map(|it| it.payload).collect(),
-            Self::Inputs { inputs, .. } => {
-                let new = inputs
-                    .files
-                    .values()
-                    .filter(|it| it.version == inputs.version);
+            _ => self.inputs().map_or(Vec::new(), |inputs| {
+                let new = (inputs.files.values()).filter(|it| it.version == inputs.version);
                 new.filter_map(|file| file.digest).collect()
-            }
-            _ => Vec::new(),
+            }),
+        }
+    }
+
+    pub fn into_frozen(self) -> Option<Frozen> {
+        match self {
+            Self::Frozen(frozen) => Some(frozen),
+            Self::FrozenV7(frozen) => Some(frozen.without_drifts()),
+            _ => None,
+        }
+    }
+
+    /// The version of the schedulers' inputs that it holds, whichever release made it.
+    pub fn inputs(&self) -> Option<Inputs> {
+        match self {
+            Self::Inputs { inputs, .. } => Some(inputs.clone()),
+            Self::InputsV7 { inputs, .. } => Some(inputs.clone().into()),
+            _ => None,
         }
     }
 }

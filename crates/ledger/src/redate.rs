@@ -42,7 +42,7 @@ impl Ledger {
     /// Whether any cycle has come as far as its gate.
     pub fn has_had_a_gate(&self) -> bool {
         let ended = self.last_ended.as_ref().map_or(0, |it| it.cycle.number);
-        self.frozen.is_some() || ended > self.v7.calendar.turns.len() as u64
+        self.frozen.is_some() || ended > self.calendar.turns.len() as u64
     }
 
     /// The stretches of ended cycles that have accounts, oldest first. Within each, starts only rise.
@@ -51,7 +51,7 @@ impl Ledger {
             return Vec::new();
         };
         let (mut first, mut all) = (self.accounts_since().unwrap_or(present), Vec::new());
-        for &(given_up, next) in &self.v7.calendar.turns {
+        for &(given_up, next) in &self.calendar.turns {
             if given_up.0 >= first.0 {
                 all.extend(Some(first..given_up).filter(|it| !it.is_empty()));
                 first = (given_up.0 + 1, next);
@@ -68,7 +68,7 @@ impl Ledger {
         if let (Reply::Done, Some(last), Some(next)) = (&reply, &self.last_ended, &self.cycle) {
             let (gap, gaps) = (
                 last.cycle.start + PERIOD..next.start,
-                &mut self.v7.calendar.gaps,
+                &mut self.calendar.gaps,
             );
             gaps.extend(Some(gap).filter(|it| !it.is_empty()));
             gaps.drain(..gaps.len().saturating_sub(GAPS_KEPT));
@@ -87,7 +87,7 @@ impl Ledger {
         let is_near = |start: Timestamp| {
             (SignedDuration::ZERO..=GAP_WITHIN).contains(&start.duration_since(order.start))
         };
-        let Calendar { gaps, turns } = &self.v7.calendar;
+        let Calendar { gaps, turns } = &self.calendar;
         if (turns.last()).is_some_and(|&((cycle, _), next)| cycle == order.cycle && is_near(next)) {
             return Ok(None);
         }
@@ -149,8 +149,8 @@ impl Ledger {
         step.announce(EventKind::Skipped, detail);
         self.book(&frozen, &[], next.min(frozen.cycle.start), step);
         self.accounts.reopen_from(next);
-        self.v7.meters.reopen_from(next);
-        let Calendar { gaps, turns } = &mut self.v7.calendar;
+        self.meters.reopen_from(next);
+        let Calendar { gaps, turns } = &mut self.calendar;
         turns.push(((order.cycle, frozen.cycle.start), next));
         gaps.iter_mut().for_each(|it| it.end = it.end.min(next));
         gaps.retain(|it| !it.is_empty());

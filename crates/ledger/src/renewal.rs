@@ -46,7 +46,7 @@ impl Renewed {
 impl Ledger {
     pub fn renewals(&self) -> impl Iterator<Item = Digest> {
         let old = self.renewals.values().flatten().map(|it| it.0);
-        old.chain(self.v7.lineages.digests())
+        old.chain(self.lineages.digests())
     }
 
     /// As log version 6 recorded one, with no word of what it replaced.

@@ -75,7 +75,7 @@ impl Ledger {
     }
 
     fn reach_of(&self, order: &RevokeAll) -> Option<Timestamp> {
-        let reaches = self.v7.revocation_reaches.get(&order.identity)?;
+        let reaches = self.revocation_reaches.get(&order.identity)?;
         reaches.get(&order.issued_before).copied()
     }
 
@@ -83,7 +83,7 @@ impl Ledger {
         let (identity, at) = (sweep.order.identity.clone(), sweep.order.issued_before);
         let reply = self.revoke_all(sweep.order, step)?;
         if let Some(until) = sweep.unaware_before {
-            let reaches = self.v7.revocation_reaches.entry(identity).or_default();
+            let reaches = self.revocation_reaches.entry(identity).or_default();
             let reach = reaches.entry(at).or_insert(until);
             *reach = until.max(*reach);
         }

@@ -1,4 +1,4 @@
-//! The ledger's stored form, and reading those that log versions 3 to 6 held.
+//! The ledger's stored form, and reading those that log versions 3 to 7 held.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,16 +10,16 @@ use summary::FallbackReason;
 use crate::area::Area;
 use crate::owed::Owed;
 use crate::{
-    Cycle, Ended, Enrol, Fallback, Frozen, Ledger, Report, Revoke, Settings, Sighting, Standing,
-    Terms, Tie, Version,
+    Cycle, Ended, Enrol, Fallback, Frozen, InputsV7, Ledger, Report, Revoke, Settings, Sighting,
+    Standing, Terms, Tie, Version,
 };
 
 /// Version 3 starts with its number of periods, which is never 0. Then comes the log's version.
-const HEADER: [u8; 2] = [0, 7];
+const HEADER: [u8; 2] = [0, 8];
 
 impl Ledger {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(&(self, &self.v7), HEADER.to_vec()).expect("a vector accepts any bytes")
+        postcard::to_extend(self, HEADER.to_vec()).expect("a vector accepts any bytes")
     }
 
     /// Also gives the bytes that follow it.
@@ -27,37 +27,55 @@ impl Ledger {
         match bytes {
             [0, 4, rest @ ..] => Old::<Area, TieV4>::decode(rest),
             [0, 5, rest @ ..] => Self::decode_v5(rest),
-            [0, 6, rest @ ..] => postcard::take_from_bytes(rest),
-            [0, 7, rest @ ..] => {
-                let ((first, v7), rest) = postcard::take_from_bytes(rest)?;
-                Ok((Self { v7, ..first }, rest))
-            }
+            [0, 6, rest @ ..] => Self::decode_v6(rest),
+            [0, 7, rest @ ..] => Self::decode_v7(rest),
+            [0, 8, rest @ ..] => postcard::take_from_bytes(rest),
             [0, ..] => Err(postcard::Error::DeserializeBadEncoding),
             _ => Old::<OldArea, OldTie>::decode(bytes),
         }
     }
 
-    fn decode_v5(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
-        let (first, rest) = Old::<Area, Tie>::decode(bytes)?;
-        let (later, rest) = postcard::take_from_bytes(rest)?;
-        let (ordered, overruled, readings, revoked_identities, removed_ties) = later;
-        let ledger = Self {
-            ordered,
-            overruled,
-            readings,
-            revoked_identities,
-            removed_ties,
-            ..first
-        };
-        Ok((ledger, rest))
+    /// Whether the inputs in this snapshot, and in the archive after it, are [`InputsV7`].
+    pub fn lacks_revisions(snapshot: &[u8]) -> bool {
+        !matches!(snapshot, [0, (8..), ..])
     }
+
+    fn decode_v5(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        let (mut it, mut rest) = Old::<Area, Tie>::decode(bytes)?;
+        (it.ordered, it.overruled, it.readings) = take(&mut rest)?;
+        (it.revoked_identities, it.removed_ties) = take(&mut rest)?;
+        Ok((it, rest))
+    }
+
+    fn decode_v6(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        let (mut it, mut rest) = Old::<Area, Tie>::decode(bytes)?;
+        (it.ordered, it.overruled, it.readings) = take(&mut rest)?;
+        (it.revoked_identities, it.renewals, it.removed_ties) = take(&mut rest)?;
+        it.inputs = take::<InputsV7>(&mut rest)?.into();
+        (it.inputs_needed, it.horizon, it.presences) = take(&mut rest)?;
+        (it.accounts, it.noted_inputs) = take(&mut rest)?;
+        Ok((it, rest))
+    }
+
+    fn decode_v7(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        let (mut it, mut rest) = Self::decode_v6(bytes)?;
+        (it.meters, it.minor_refreezes, it.lineages) = take(&mut rest)?;
+        (it.calendar, it.revocation_reaches, it.unconfirmed_ties) = take(&mut rest)?;
+        Ok((it, rest))
+    }
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> postcard::Result<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes)?;
+    Ok(value)
 }
 
 #[derive(Deserialize)]
 struct Old<A, T> {
     settings: Settings,
     cycle: Option<Cycle>,
-    frozen: Option<Frozen>,
+    frozen: Option<Frozen<()>>,
     last_ended: Option<Ended>,
     areas: BTreeMap<String, A>,
     ties: BTreeMap<String, T>,
@@ -98,7 +116,7 @@ impl<A: Into<Area> + DeserializeOwned, T: Into<Tie> + DeserializeOwned> Old<A, T
         let ledger = Ledger {
             settings: old.settings,
             cycle: old.cycle,
-            frozen: old.frozen,
+            frozen: old.frozen.map(Frozen::without_drifts),
             last_ended: old.last_ended,
             areas: (old.areas.into_iter().map(|(id, it)| (id, it.into()))).collect(),
             ties: (old.ties.into_iter().map(|(id, it)| (id, it.into()))).collect(),

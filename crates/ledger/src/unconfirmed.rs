@@ -48,7 +48,7 @@ pub fn may_have_lost_switches(before: u64, after: u64) -> bool {
 impl Ledger {
     pub(crate) fn doubt_ties(&mut self, step: &mut Step) -> Outcome {
         let doubt = Unconfirmed::new(step.at, BTreeSet::new());
-        self.v7.unconfirmed_ties.insert(LOST_TIES.into(), doubt);
+        self.unconfirmed_ties.insert(LOST_TIES.into(), doubt);
         for id in Vec::from_iter(self.ties.keys().cloned()) {
             self.doubt_tie(&id, step.at);
         }
@@ -60,7 +60,7 @@ impl Ledger {
 
     /// It does nothing unless the log may have gone back lately.
     pub(crate) fn doubt_tie(&mut self, id: &str, now: Timestamp) {
-        let (doubts, tie) = (&mut self.v7.unconfirmed_ties, &self.ties[id]);
+        let (doubts, tie) = (&mut self.unconfirmed_ties, &self.ties[id]);
         let since = doubts.get(LOST_TIES).map(|it| it.since);
         if let Some(since) = since.filter(|it| now.duration_since(*it) < REPEATING) {
             let awaited = [tie.feeder.clone(), tie.neighbour.clone()].into();
@@ -88,7 +88,7 @@ impl Ledger {
 
     /// A result is given once, so an area that offers one isn't yet shown a dispute, and can try again.
     pub(crate) fn confirm_ties(&mut self, area: &str, is_summary: bool, step: &mut Step) {
-        self.v7.unconfirmed_ties.retain(|id, doubt| {
+        self.unconfirmed_ties.retain(|id, doubt| {
             let Some(tie) = self.ties.get(id).filter(|it| it.joins(area)) else {
                 return true;
             };
@@ -114,24 +114,23 @@ impl Ledger {
     }
 
     pub(crate) fn shows_as_disputed(&self, area: &str, id: &str) -> bool {
-        self.wait_for_neighbour(area, id).is_some() && self.v7.unconfirmed_ties[id].is_shown
+        self.wait_for_neighbour(area, id).is_some() && self.unconfirmed_ties[id].is_shown
     }
 
     /// A switch from after the loss makes the lost ones void. `None` stands for the present.
     pub(crate) fn settle_tie(&mut self, id: &str, at: Option<Timestamp>) {
-        (self.v7.unconfirmed_ties)
-            .retain(|tie, it| tie != id || at.is_some_and(|at| at < it.since));
+        (self.unconfirmed_ties).retain(|tie, it| tie != id || at.is_some_and(|at| at < it.since));
     }
 
     /// Why an area that has told all it knows of a tie still can't rely on its feeder.
     pub(crate) fn wait_for_neighbour(&self, area: &str, id: &str) -> Option<String> {
-        let awaited = &self.v7.unconfirmed_ties.get(id)?.awaited;
+        let awaited = &self.unconfirmed_ties.get(id)?.awaited;
         (self.unconfirmed_by_neighbour(area, id)).filter(|_| !awaited.contains(area))
     }
 
     /// The same, whether or not it has told.
     fn unconfirmed_by_neighbour(&self, area: &str, id: &str) -> Option<String> {
-        let awaited = &self.v7.unconfirmed_ties.get(id)?.awaited;
+        let awaited = &self.unconfirmed_ties.get(id)?.awaited;
         let other = awaited.iter().find(|it| *it != area)?;
         (self.areas[other].standing != Standing::Retired).then(|| {
             format!(
@@ -152,7 +151,7 @@ impl Ledger {
         self.ties_of(area).flat_map(move |(id, tie)| {
             let dispute = tie.disputed.then(|| tie.dispute(id));
             let doubt = dispute.or_else(|| self.unconfirmed_by_neighbour(area, id));
-            let own = (self.v7.unconfirmed_ties.get(id)).filter(|it| it.awaited.contains(area));
+            let own = (self.unconfirmed_ties.get(id)).filter(|it| it.awaited.contains(area));
             doubt
                 .into_iter()
                 .chain(own.map(|_| format!("{TO_CONFIRM} {id}")))

@@ -8,7 +8,7 @@ use summary::{Basis, FallbackReason};
 
 use crate::presence::SILENT;
 use crate::{
-    Cycle, Ended, Ledger, Limits, Report, Revoke, Settings, Standing, Terms, Tie, Version,
+    Cycle, Ended, Ledger, Limits, Report, Revision, Revoke, Settings, Standing, Terms, Tie, Version,
 };
 
 /// How many owed cycles one view lists. The rest appear as those are reported.
@@ -33,6 +33,9 @@ pub struct AreaView {
     /// Each tie that it feeds, if the last feeder may not have heard of that: when its outputs end.
     #[serde(skip)]
     pub unheeded: BTreeMap<String, Timestamp>,
+    /// The highest among its meter rows. A correction must be numbered above the row that it corrects.
+    #[serde(skip)]
+    pub meter_revision: Revision,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -176,6 +179,7 @@ impl Ledger {
             (name.clone(), tie)
         });
         Some(AreaView {
+            meter_revision: self.meter_revisions.get(id).copied().unwrap_or_default(),
             revision: self.area_revision(id),
             cycle: self.cycle.clone()?,
             last_ended: self.last_ended.clone(),

@@ -145,8 +145,9 @@ plain! {
     Offer { refreezes: u32, payload: Bytes, inputs: Option<u64> }
     Heartbeat { area: String, incarnation: u64 }
     DeliverInputs { previous: u64, changes: BTreeMap<String, FileChange> }
-    /// No content removes the file. `dated` is when the change reached its sender.
-    FileChange { content: Option<Bytes>, dated: Timestamp }
+    /// No content removes the file. No revision takes the next amendment of the one that stands.
+    /// `dated` is when the change reached its sender.
+    FileChange { content: Option<Bytes>, revision: Option<ledger::Revision>, dated: Timestamp }
     ReadInputs { version: Option<u64>, after: u64, wait_ms: u32 }
     Ping {}
     ListRevocations {}

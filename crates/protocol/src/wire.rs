@@ -50,6 +50,19 @@ macro_rules! as_text {
 }
 as_text!(Timestamp, Digest);
 
+impl Wire<String> for Revision {
+    fn pack(self) -> String {
+        self.to_string()
+    }
+    /// Protobuf can't tell an empty text from an absent one.
+    fn unpack(wire: String) -> Result<Self, String> {
+        match wire.as_str() {
+            "" => Ok(Self::FIRST),
+            text => text.parse().map_err(|error: BadRevision| error.to_string()),
+        }
+    }
+}
+
 impl<W, T: Wire<W>> Wire<Option<W>> for Option<T> {
     fn pack(self) -> Option<W> {
         self.map(T::pack)
@@ -136,7 +149,7 @@ enums! {
     }
     Rule {
         Malformed, NotEnrolled, Revoked, Incarnation, Overtaken, Version, Cycle, GateClosed,
-        GateOpen, Ties, Refrozen, Schedule, Limits, Inputs, Active
+        GateOpen, Ties, Refrozen, Schedule, Limits, Inputs, Active, Revision
     }
 }
 
@@ -185,7 +198,6 @@ structs! {
     Limits = Limits { p_mw, q_mvar }
     ForecastError = ForecastError { load, solar }
     Fallback = Fallback { base, sections, metered_at }
-    MeterReading = MeterReading { at, exchange, accepted }
     Metering = Metering { earlier, drift_mva }
     Line = Line {
         operator, area, start, cycle, course, plan, setpoint, metered, price_per_mwh,
@@ -203,10 +215,13 @@ structs! {
     Ended = Ended { cycle, at, schedule }
     Published = Published { id, payload, scheduler, areas, on_fallback, inputs, alarms }
     Inputs = Inputs { version, files }
-    InputFile = InputFile { digest, bytes, version, by, dated, former }
+    InputFile = InputFile { digest, bytes, version, by, revision, dated, former }
     Frozen = Frozen { cycle, refreezes, areas }
-    FrozenArea = FrozenArea { basis, fallback, ties, terms }
-    AreaView = AreaView { revision, cycle, last_ended, status, ties, ties_revision, owed, inputs, unheeded }
+    FrozenArea = FrozenArea { basis, fallback, ties, terms, drift_mva }
+    AreaView = AreaView {
+        revision, cycle, last_ended, status, ties, ties_revision, owed, inputs, unheeded,
+        meter_revision
+    }
     AreaStatus = AreaStatus {
         area, operator, standing, incarnation, terms, basis, last_version, fallback, metered_at,
         results_owed, last_report, changed_at, waiting_since, alarms, findings, silent_since,
@@ -227,7 +242,7 @@ structs! {
     Submission = Submission { version, cycle, ties, terms, payload }
     Switch = SwitchRequest { tie, feeder, at, revision, token }
     DeliverInputs = DeliverInputsRequest { previous, changes }
-    FileChange = FileChange { content, dated }
+    FileChange = FileChange { content, revision, dated }
     Delay = DelayRequest { cycle, seconds, cause }
     Skip = SkipRequest { cycle, advance, cause }
     Redate = RedateRequest { cycle, start, cause }
@@ -310,6 +325,36 @@ extended! {
     Close = CloseRequest { cycle } + delay_s: Option<u32>;
     AddReplica = AddReplicaRequest { id, address } + seen: Option<u64>;
     RemoveReplica = RemoveReplicaRequest { id } + seen: Option<u64>;
+}
+
+impl Wire<pb::MeterReading> for MeterReading {
+    fn pack(self) -> pb::MeterReading {
+        pb::MeterReading {
+            at: self.at.pack(),
+            exchange: self.exchange.pack(),
+            accepted: self.rank.time().pack(),
+            revision: self.rank.revision().pack(),
+        }
+    }
+
+    fn unpack(wire: pb::MeterReading) -> Result<Self, String> {
+        let pb::MeterReading {
+            at,
+            exchange,
+            accepted,
+            revision,
+        } = wire;
+        let rank = match (field!(revision), field!(accepted)) {
+            (Some(revision), _) => Rank::Numbered(revision),
+            (None, Some(accepted)) => Rank::Timed(accepted),
+            (None, None) => Rank::Unranked,
+        };
+        Ok(Self {
+            at: field!(at),
+            exchange: field!(exchange),
+            rank,
+        })
+    }
 }
 
 impl Wire<pb::Basis> for Basis {

@@ -124,6 +124,7 @@ impl Lookout {
 /// The solve needs no ties.
 fn frozen(status: AreaStatus) -> FrozenArea {
     FrozenArea {
+        drift_mva: None,
         basis: status.basis,
         fallback: status.fallback,
         ties: BTreeMap::new(),

@@ -358,6 +358,7 @@ mod tests {
         let set = AreaSet::prepare(&[summary]).remove(0).unwrap();
         let sets = Sets::from([(digest, Ok(Arc::new(set)))]);
         let area = FrozenArea {
+            drift_mva: None,
             basis: Basis::Summary {
                 version: 1,
                 digest,

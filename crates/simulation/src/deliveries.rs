@@ -51,6 +51,7 @@ async fn send(client: Client, sender: u32, lasting: Duration) -> Vec<(u64, Bytes
         let content = Bytes::from(format!("from {sender}, after {previous}"));
         let change = FileChange {
             content: Some(content.clone()),
+            revision: None,
             dated: Timestamp::UNIX_EPOCH,
         };
         let delivered = client.deliver_inputs(previous, [(FILE.into(), change)].into());

@@ -22,7 +22,7 @@ pub(super) struct Meter {
     pub sales: Vec<Timestamp>,
     /// Of a retired area, the last date that can bear on a period in which it was scheduled.
     pub owed_until: Option<Timestamp>,
-    /// The latest time at which any reading was accepted.
+    /// The highest [`super::Rank::Timed`] so far.
     pub last_accepted: Timestamp,
     pub rows: Rows,
     /// Only the archive has all the readings from before this.

@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::meter::Meter;
-use super::rows::{Mean, Row, Rows, before, is_mark, period_of};
+use super::rows::{Mean, Rank, Row, Rows, before, is_mark, period_of};
 use super::{CYCLES_OPEN_V6, MeterReading, Metering};
 use crate::area::advance;
 use crate::fallback::CLOCK_TOLERANCE;
@@ -109,7 +109,7 @@ impl Limits {
     }
 }
 
-/// How a call's readings bear on those that are known, unless they say when they were accepted.
+/// How a call's readings bear on those that are known, unless they have a rank.
 #[derive(Clone, Copy, PartialEq)]
 enum Force {
     Fills,
@@ -130,11 +130,11 @@ impl Ledger {
         let is_fresh = declare.stamp.counter > self.area(id)?.fallback_counter;
         // A successor or an old disk may have missed its correction.
         let own = metering.earlier.iter().rfind(|it| is_whole && it.at == at);
-        if let Some((figure, accepted)) = self.usable_row(id, at)
-            && own
-                .and_then(|it| it.accepted)
-                .is_some_and(|it| it < accepted)
-        {
+        let is_outranked = |standing: Rank| match own.map_or(Rank::Unranked, |it| it.rank) {
+            Rank::Unranked => is_whole && standing.revision().is_some(),
+            own => own.in_effect() < standing,
+        };
+        if let Some((figure, _)) = self.usable_row(id, at).filter(|it| is_outranked(it.1)) {
             declare.fallback.base = figure;
         }
         let whole = is_whole.then_some(declare.fallback.base);
@@ -148,17 +148,19 @@ impl Ledger {
         let account = self.account(id);
         account.drift_mva = metering.drift_mva.or(account.drift_mva);
         let mut readings = metering.earlier;
-        if !(readings.iter()).any(|it| it.at == at && it.accepted.is_some()) {
+        if !(readings.iter()).any(|it| it.at == at && it.rank != Rank::Unranked) {
             readings.extend(newest.map(|exchange| MeterReading::new(at, exchange)));
         }
         self.take_readings(id, readings, force, step).and(outcome)
     }
 
-    /// The figure that stands for that date, if it could be a fallback, and when it was accepted.
-    fn usable_row(&self, id: &str, at: Timestamp) -> Option<([f64; 2], Timestamp)> {
-        let row = self.v7.meters.areas.get(id)?.rows.get(&at)?;
+    /// The figure that stands for that date, if it could be a fallback, and its rank.
+    fn usable_row(&self, id: &str, at: Timestamp) -> Option<([f64; 2], Rank)> {
+        let row = self.meters.areas.get(id)?.rows.get(&at)?;
         let limits = self.areas[id].terms.limits();
-        row.figure.filter(|it| limits.admit(it)).zip(row.accepted)
+        row.figure
+            .filter(|it| limits.admit(it))
+            .zip(Some(row.rank).filter(|it| *it != Rank::Unranked))
     }
 
     /// A reading with a date that can't be taken fails the call, but holds up no other.
@@ -200,7 +202,7 @@ impl Ledger {
 
     /// The last date of the readings that a retired area may still add.
     pub fn owes_readings_until(&self, id: &str) -> Option<Timestamp> {
-        self.v7.meters.areas.get(id)?.owed_until
+        self.meters.areas.get(id)?.owed_until
     }
 
     /// Call it when an area's standing changes. A key that was revoked gains nothing by retirement.
@@ -212,6 +214,7 @@ impl Ledger {
     }
 
     pub(crate) fn note_sale(&mut self, id: &str, step: &Step) {
+        self.meter_revisions.remove(id);
         let unbooked = self.cycle.as_ref().map_or(step.at, |it| it.start);
         // A trial's time is its cycle's.
         let at = match self.settings.live {
@@ -226,12 +229,12 @@ impl Ledger {
 
     /// For the commands that older logs have too.
     fn meter_since_v7(&mut self, id: &str) -> Option<&mut Meter> {
-        (!self.v7.meters.areas.is_empty()).then(|| self.meter(id))
+        (!self.meters.areas.is_empty()).then(|| self.meter(id))
     }
 
     fn meter(&mut self, id: &str) -> &mut Meter {
         let last_summed = self.account(id).tally.as_ref().map(|it| it.start);
-        self.v7.meters.areas.entry(id.into()).or_insert(Meter {
+        self.meters.areas.entry(id.into()).or_insert(Meter {
             last_summed,
             ..Meter::default()
         })
@@ -296,17 +299,27 @@ impl Ledger {
         now: Timestamp,
     ) -> Rows {
         let limits = self.areas[id].terms.limits();
+        if let Some(sent) = readings.iter().filter_map(|it| it.rank.revision()).max() {
+            let highest = self.meter_revisions.entry(id.into()).or_default();
+            *highest = sent.max(*highest);
+        }
         let meter = self.meter(id);
-        let unstated = (force != Force::Fills).then_some(now.max(meter.last_accepted));
-        // Areas go by most of the replicas' clocks, and the leader's may be slow.
-        let is_past = |it: &Timestamp| *it <= present.latest_time(now);
+        let unstated = match force {
+            Force::Fills => Rank::Unranked,
+            _ => Rank::Timed(now.max(meter.last_accepted)),
+        };
         let rows = readings.iter().map(|it| {
             let row = Row {
                 figure: Some(it.exchange).filter(|it| limits.could_meter(*it)),
-                accepted: it.accepted.filter(is_past).or(unstated),
+                rank: match it.rank {
+                    Rank::Unranked => unstated,
+                    // Areas go by most of the replicas' clocks, and the leader's may be slow.
+                    Rank::Timed(time) if time > present.latest_time(now) => unstated,
+                    stated => stated.in_effect(),
+                },
                 tenure: meter.sales.len() as u32,
             };
-            meter.last_accepted = meter.last_accepted.max(row.accepted.unwrap_or_default());
+            meter.last_accepted = meter.last_accepted.max(row.rank.time().unwrap_or_default());
             (it.at, row)
         });
         rows.collect()
@@ -337,7 +350,7 @@ impl Ledger {
 
     /// Of the cycles that can take a reading, oldest first.
     fn starts<'a>(&'a self, present: &'a Cycle) -> impl DoubleEndedIterator<Item = &'a Timestamp> {
-        let ended = self.v7.meters.starts.iter().chain(&self.accounts.starts);
+        let ended = self.meters.starts.iter().chain(&self.accounts.starts);
         ended.chain([&present.start])
     }
 
@@ -350,7 +363,7 @@ impl Ledger {
     fn behind(&self, cycle: u64, start: Timestamp, present: &Cycle) -> RangeInclusive<u64> {
         let ends = [1, -2].map(|it| before(start, it));
         let [first, last] = ends.map(|it| self.cycle_of(it, present).unwrap_or(cycle));
-        let early = self.v7.meters.filed_early.range(ends[0]..=ends[1]);
+        let early = self.meters.filed_early.range(ends[0]..=ends[1]);
         let first = early.fold(first.min(cycle.saturating_sub(1)), |first, it| {
             first.min(*it.1)
         });
@@ -368,7 +381,7 @@ impl Ledger {
         for rows in changes.chunk_by(|a, b| period(a.0) == period(b.0)) {
             let start = period(rows[0].0);
             if start > present.start {
-                (self.v7.meters.filed_early.entry(start)).or_insert(present.number);
+                (self.meters.filed_early.entry(start)).or_insert(present.number);
             }
             let oldest = || present.number + 1 - self.starts(present).count() as u64;
             step.records.push(Record::Rows(FiledRows {
@@ -394,7 +407,7 @@ impl Ledger {
             let Some(cycle) = self.cycle_of(start, present) else {
                 continue;
             };
-            let meter = &self.v7.meters.areas[id];
+            let meter = &self.meters.areas[id];
             let upgraded = meter
                 .upgraded
                 .clone()
@@ -409,7 +422,7 @@ impl Ledger {
                     (None, None) => Filed::Reopened(self.behind(cycle, start, present)),
                 },
             }));
-            let meter = self.v7.meters.areas.get_mut(id).expect("it has a meter");
+            let meter = self.meters.areas.get_mut(id).expect("it has a meter");
             if let Some(mean) = mean.filter(|_| Some(start) > meter.last_summed) {
                 let misses = &mut self.accounts.areas.entry(id.into()).or_default().misses;
                 misses.judge(&mut meter.verdicts, start, mean, drift_mva);

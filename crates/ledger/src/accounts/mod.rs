@@ -24,7 +24,7 @@ pub(crate) use meters::Meters;
 pub use meters::{AddReadings, FiledRows, Metered};
 use misses::Misses;
 use rows::before;
-pub use rows::{Mean, MeterReading, mark_whole_periods, period_of, samples_under};
+pub use rows::{Mean, MeterReading, Rank, mark_whole_periods, period_of, samples_under};
 pub use statement::{Course, Line, statement};
 pub use sums::{MeteringV6, ReadingV6};
 pub use tally::MeteredV6;
@@ -37,7 +37,7 @@ const CYCLES_OPEN_V6: usize = 672;
 /// What a declaration brings besides its own reading.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Metering {
-    /// Those that the registry lacks. One with the declaration's own date may say when that was accepted.
+    /// Those that the registry lacks. One with the declaration's own date may give its rank.
     pub earlier: Vec<MeterReading>,
     /// How far the stated forecast errors can now move the exchange.
     pub drift_mva: Option<f64>,
@@ -101,6 +101,10 @@ struct Account {
 }
 
 impl Accounts {
+    pub(crate) fn declared_drift_mva(&self, id: &str) -> Option<f64> {
+        self.areas.get(id)?.drift_mva.filter(|it| it.is_finite())
+    }
+
     /// Later cycles will cover the periods from `start` on.
     pub(crate) fn reopen_from(&mut self, start: Timestamp) {
         self.starts.iter_mut().for_each(|it| *it = start.min(*it));
@@ -128,7 +132,7 @@ impl Ledger {
         let terms = &self.areas[id].terms;
         let errors = terms.forecast_error.map_or(0.0, |it| it.load + it.solar);
         let most = 2.0 * errors * terms.limits().largest();
-        let is_capped = !self.v7.meters.areas.contains_key(id);
+        let is_capped = !self.meters.areas.contains_key(id);
         let stated = self.account(id).drift_mva.unwrap_or(most);
         if is_capped { stated.min(most) } else { stated }
     }
@@ -157,7 +161,7 @@ impl Ledger {
         self.accounts.since.get_or_insert((cycle, start));
         // No later reading may come to close these, as from an area that has been retired. A gate
         // closes before its period, so the last two may still be running.
-        for id in Vec::from_iter(self.v7.meters.areas.keys().cloned()) {
+        for id in Vec::from_iter(self.meters.areas.keys().cloned()) {
             let over = before(self.areas[&id].fallback.metered_at.max(step.at), 1);
             let last = over.max(before(until, 3)).min(before(until, 1));
             self.file_means(&id, last, &frozen.cycle, step);
@@ -165,7 +169,7 @@ impl Ledger {
         if self.accounts.starts.len() == CYCLES_OPEN_V6
             && let Some(oldest) = self.accounts.starts.pop_front()
         {
-            self.v7.meters.keep_start(oldest);
+            self.meters.keep_start(oldest);
         }
         self.accounts.starts.push_back(start);
         let mut areas = Vec::new();

@@ -7,6 +7,8 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use summary::PERIOD;
 
+use crate::Revision;
+
 /// How long after a period's end its mean may be dated, as by a job that stamps its own time.
 const GRACE: SignedDuration = SignedDuration::from_mins(1);
 
@@ -20,8 +22,7 @@ const RESTATING: [SignedDuration; 3] = [MARK, SignedDuration::from_secs(1), PERI
 pub struct MeterReading {
     pub at: Timestamp,
     pub exchange: [f64; 2],
-    /// When the area was given it. Of those with one date, the one that was accepted last stands.
-    pub accepted: Option<Timestamp>,
+    pub rank: Rank,
 }
 
 impl MeterReading {
@@ -29,8 +30,50 @@ impl MeterReading {
         Self {
             at,
             exchange,
-            accepted: None,
+            rank: Rank::Unranked,
         }
+    }
+}
+
+/// Of the readings with one date, the highest stands.
+///
+/// The first two are stored just as log version 7 stored an optional time, so its rows keep their order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rank {
+    /// It replaces no other. In a call with a stamp, it takes the time of that call.
+    Unranked,
+    /// A gateway's sample has its own date. Before there were revisions, a row had the time when it was accepted.
+    Timed(Timestamp),
+    /// That of its document.
+    Numbered(Revision),
+}
+
+impl Rank {
+    /// Revision 0 is no sender's number, and says nothing of its file's age. So that only fills gaps.
+    #[must_use]
+    pub fn in_effect(self) -> Self {
+        match self {
+            Self::Numbered(Revision::FIRST) => Self::Unranked,
+            _ => self,
+        }
+    }
+
+    pub fn revision(self) -> Option<Revision> {
+        match self {
+            Self::Numbered(revision) => Some(revision),
+            _ => None,
+        }
+    }
+
+    pub fn time(self) -> Option<Timestamp> {
+        match self {
+            Self::Timed(time) => Some(time),
+            _ => None,
+        }
+    }
+
+    fn is_ranked(self) -> bool {
+        self != Self::Unranked
     }
 }
 
@@ -50,8 +93,7 @@ pub(super) fn before(time: Timestamp, periods: i32) -> Timestamp {
 pub(super) struct Row {
     /// `None` stands for a wild one, which no meter of that connection can have shown.
     pub figure: Option<[f64; 2]>,
-    /// `None` if nothing orders it, so that it replaces no other.
-    pub accepted: Option<Timestamp>,
+    pub rank: Rank,
     /// How often the area had been sold.
     pub tenure: u32,
 }
@@ -60,7 +102,7 @@ pub(super) type Rows = BTreeMap<Timestamp, Row>;
 
 /// Returns whether that changes anything.
 pub(super) fn join(rows: &mut Rows, at: Timestamp, row: Row) -> bool {
-    let replaces = |it: &Row| *it != row && row.accepted.is_some() && row.accepted >= it.accepted;
+    let replaces = |it: &Row| *it != row && row.rank.is_ranked() && row.rank >= it.rank;
     let is_news = rows.get(&at).is_none_or(replaces);
     rows.extend(is_news.then_some((at, row)));
     is_news
@@ -80,9 +122,7 @@ pub(super) fn mean(rows: &Rows, start: Timestamp) -> Mean {
     let end = before(start, -1);
     let restated = restated(rows, start);
     let counts = |&(at, row): &(&Timestamp, &Row)| {
-        !(is_sample(*at) && row.accepted < restated
-            || is_mark(*at)
-            || is_overwritten(rows, *at, row))
+        !(is_sample(*at) && row.rank < restated || is_mark(*at) || is_overwritten(rows, *at, row))
     };
     let Some((&last, last_row)) = rows.range(..=end).rfind(counts) else {
         return Mean::Unread;
@@ -117,29 +157,33 @@ pub(super) fn sum_again(rows: &Rows, start: Timestamp, since: Timestamp) -> Opti
     let is_even = |(least, most): (SignedDuration, SignedDuration)| {
         edge <= least && most < least * 3 / 2 && most <= PERIOD / 3
     };
-    let is_whole = restated(rows, start).is_some()
+    let is_whole = restated(rows, start).is_ranked()
         || (steps.clone().min().zip(steps.max())).is_some_and(is_even);
-    let is_news = own.iter().any(|it| it.1.accepted > Some(since));
+    let is_news = own.iter().any(|it| it.1.rank > Rank::Timed(since));
     match integral(start, own.iter().copied().chain([(&end, last.1)])) {
         Mean::Of(mean) if is_whole && is_news => Some(mean),
         _ => None,
     }
 }
 
-/// When the earlier of the readings at a period's first instant, or second, and at its end was accepted.
-/// Together they replace the samples from before that, since nobody can name a gateway's dates. One at
+/// The lower rank of the readings at a period's first instant, or second, and at its end.
+/// Together they replace the samples below that, since nobody can name a gateway's dates. One at
 /// its very start won't do: that ends the period before.
-fn restated(rows: &Rows, start: Timestamp) -> Option<Timestamp> {
+fn restated(rows: &Rows, start: Timestamp) -> Rank {
     let dates = RESTATING.map(|it| start.checked_add(it).ok());
-    let [mark, first, last] = dates.map(|at| rows.get(&at?)?.accepted);
+    let [mark, first, last] = dates.map(|at| rank_of(at.and_then(|it| rows.get(&it))));
     mark.max(first).min(last)
+}
+
+fn rank_of(row: Option<&Row>) -> Rank {
+    row.map_or(Rank::Unranked, |it| it.rank)
 }
 
 fn is_sample(at: Timestamp) -> bool {
     at.subsec_nanosecond() != 0 && !is_mark(at)
 }
 
-/// A file's own rows that the one at this date could replace, unless they are accepted along with it.
+/// A file's own rows that the one at this date could replace, unless they are sent along with it.
 pub fn samples_under(
     file: &BTreeMap<Timestamp, [f64; 2]>,
     at: Timestamp,
@@ -191,6 +235,6 @@ fn is_overwritten(rows: &Rows, at: Timestamp, row: &Row) -> bool {
         rows.range(..at).rfind(is_reading),
         rows.range((Excluded(at), Unbounded)).find(is_reading),
     ];
-    let [earlier, later] = sides.map(|it| it.and_then(|it| it.1.accepted));
-    row.accepted < earlier && earlier <= later
+    let [earlier, later] = sides.map(|it| rank_of(it.map(|it| it.1)));
+    row.rank < earlier && earlier <= later
 }

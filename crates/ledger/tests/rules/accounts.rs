@@ -1,6 +1,7 @@
 //! Metered means, the alarm on a miss that lasts, and payments.
 
 mod joins;
+mod ranks;
 mod redating;
 
 use flexgate_ledger::*;
@@ -186,6 +187,16 @@ impl Story {
     fn alarm(&self) -> Option<String> {
         self.ledger.view("a").unwrap().status.findings.pop()
     }
+}
+
+#[test]
+fn a_gate_freezes_the_drift_that_was_last_declared() {
+    let mut story = passed(1);
+    story.read(&[row(60, 1.0)]);
+    story.cycle(None, [1.0, 0.0], None);
+    let archived = story.records.into_iter().filter_map(Record::into_frozen);
+    let drifts = Vec::from_iter(archived.map(|it| it.areas["a"].drift_mva));
+    assert_eq!(drifts, [None, Some(0.5)]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Entries from log versions 3 to 5 keep their outcomes, and what they left can be put right.
+//! Entries from log versions 3 to 7 keep their outcomes, and what they left can be put right.
 
 use crate::commands::*;
 use flexgate_ledger::*;
@@ -14,6 +14,12 @@ fn a_log_of_version_4_replays_to_the_same_records_from_any_snapshot() {
 #[test]
 fn a_log_of_version_5_replays_to_the_same_records_from_any_snapshot() {
     assert_replays(include_bytes!("log-5.bin"));
+}
+
+/// As `28777fa1` made them.
+#[test]
+fn a_log_of_version_7_replays_to_the_same_records_from_any_snapshot() {
+    assert_replays(include_bytes!("log-7.bin"));
 }
 
 /// The file has 1,200 random entries, the digest of the outcomes and records that a release made of

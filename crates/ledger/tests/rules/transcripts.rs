@@ -28,6 +28,7 @@ transcripts! {
     promise_5_results,
     promise_6_ties,
     promise_8_inputs,
+    revisions,
     silence,
     claims,
     supply,
@@ -169,6 +170,7 @@ impl Player {
                     .filter(|it| it.1.digest.is_some());
                 join(files.map(|(name, file)| format!("{name} {}", file.version)))
             }
+            ["revision", name] => self.ledger.inputs().files[name].revision.to_string(),
             ["had", name, text] => {
                 (self.ledger.inputs().had(name, Digest::of(text.as_bytes()))).to_string()
             }
@@ -269,9 +271,11 @@ impl Player {
             ["deliver", ref files @ ..] => {
                 let change = |file: &&str| {
                     let (name, text) = file.split_once(':').unwrap();
+                    let (name, revision) = name.split_once('@').unwrap_or((name, ""));
                     let change = Delivered {
                         digest: (text != "gone").then(|| Digest::of(text.as_bytes())),
                         bytes: text.len() as u64,
+                        revision: revision.parse().ok(),
                         dated: words.time().unwrap_or(START),
                     };
                     (name.to_owned(), change)

@@ -191,6 +191,7 @@ fn records_of(
     {
         let (digest, bytes) = (summary.digest(), summary.bytes().len() as u64);
         let part = FrozenArea {
+            drift_mva: None,
             basis: Basis::Summary {
                 version: number,
                 digest,
@@ -243,7 +244,7 @@ fn records_of(
     });
     let at = cycle.start;
     records.extend([
-        Record::Frozen(frozen),
+        frozen.into(),
         Record::Ended(Ended {
             cycle,
             at,

@@ -53,15 +53,23 @@ impl Visit<'_> {
             before: Some(version + 1),
             ..Span::newest(1)
         };
-        let span = self.narrow(Shelf::Inputs, None, span, |record| match record {
-            Record::Inputs { inputs, .. } => Some(&inputs.version),
-            _ => None,
+        let span = self.narrow(Shelf::Inputs, None, span, version_of);
+        let found = self.list(Shelf::Inputs, None, span.await?, |record| {
+            (version_of(record) == Some(&version)).then_some(record)
         });
-        let found = self.list(Shelf::Inputs, None, span.await?, |record| match record {
-            Record::Inputs { inputs, .. } if inputs.version == version => Some(inputs),
-            _ => None,
-        });
-        found.await?.pop().ok_or_else(none)
+        found
+            .await?
+            .last()
+            .and_then(Record::inputs)
+            .ok_or_else(none)
+    }
+}
+
+fn version_of(record: &Record) -> Option<&u64> {
+    match record {
+        Record::Inputs { inputs, .. } => Some(&inputs.version),
+        Record::InputsV7 { inputs, .. } => Some(&inputs.version),
+        _ => None,
     }
 }
 
@@ -69,6 +77,7 @@ fn describe(change: &FileChange) -> Delivered {
     Delivered {
         digest: change.content.as_deref().map(Digest::of),
         bytes: change.content.as_ref().map_or(0, |it| it.len() as u64),
+        revision: change.revision,
         dated: change.dated,
     }
 }

@@ -165,16 +165,11 @@ impl Visit<'_> {
             Err(refusal) if refusal.rule == Rule::Cycle => refusal,
             Err(refusal) => return Err(refusal.into()),
         };
-        let found = self.list(
-            Shelf::Frozen,
-            None,
-            Span::cycles(cycle, cycle),
-            |it| match it {
-                Record::Frozen(frozen) => Some(frozen),
-                _ => None,
-            },
-        );
-        found.await?.pop().ok_or(refusal.into())
+        let found = self.list(Shelf::Frozen, None, Span::cycles(cycle, cycle), |it| {
+            Some(it)
+        });
+        let frozen = found.await?.pop().and_then(Record::into_frozen);
+        frozen.ok_or(refusal.into())
     }
 
     pub async fn fetch(self, Fetch { digests }: Fetch) -> Result<Payloads, Error> {

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use ledger::{Ended, Inputs, Ledger, Published, Record};
+use ledger::{Ended, Inputs, InputsV7, Ledger, Published, Record};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
@@ -35,14 +35,22 @@ impl Lookback {
         lookback
     }
 
+    pub fn decode_v7(bytes: &[u8]) -> postcard::Result<Self> {
+        let (ended, scheduled, present): (_, Option<InputsV7>, Vec<InputsV7>) =
+            postcard::from_bytes(bytes)?;
+        Ok(Self {
+            ended,
+            scheduled: scheduled.map(Inputs::from),
+            present: present.into_iter().map(Inputs::from).collect(),
+        })
+    }
+
     pub fn add(&mut self, record: &Record) {
-        match record {
-            Record::Ended(ended) => self.end(ended),
-            Record::Inputs { inputs, .. } => {
-                self.present.push(inputs.clone());
-                keep_last(&mut self.present, MOST_VERSIONS);
-            }
-            _ => {}
+        if let Record::Ended(ended) = record {
+            self.end(ended);
+        } else if let Some(inputs) = record.inputs() {
+            self.present.push(inputs);
+            keep_last(&mut self.present, MOST_VERSIONS);
         }
     }
 

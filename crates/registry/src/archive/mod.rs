@@ -97,7 +97,7 @@ impl Page {
 
 impl Archive {
     /// Before log version 6 it had no indexes, and before 7 no lookback.
-    pub fn decode(bytes: &[u8], ledger: &Ledger) -> postcard::Result<Self> {
+    pub fn decode(bytes: &[u8], ledger: &Ledger, lacks_revisions: bool) -> postcard::Result<Self> {
         let (shelves, rest) = postcard::take_from_bytes(bytes)?;
         let ((index, schedules), rest) = match rest {
             [] => ((Index::assumed(ledger), Schedules::default()), rest),
@@ -105,6 +105,7 @@ impl Archive {
         };
         let lookback = match rest {
             [] => Lookback::assumed(ledger),
+            rest if lacks_revisions => Lookback::decode_v7(rest)?,
             rest => postcard::from_bytes(rest)?,
         };
         Ok(Self {

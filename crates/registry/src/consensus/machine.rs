@@ -32,7 +32,8 @@ pub struct State {
 impl State {
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
         let (ledger, rest) = Ledger::decode(bytes).map_err(io::Error::other)?;
-        let archive = Archive::decode(rest, &ledger).map_err(io::Error::other)?;
+        let archive = Archive::decode(rest, &ledger, Ledger::lacks_revisions(bytes));
+        let archive = archive.map_err(io::Error::other)?;
         Ok(Self { ledger, archive })
     }
 

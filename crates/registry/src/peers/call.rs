@@ -43,7 +43,7 @@ macro_rules! call {
     ($name:ident -> $reply:ty, $lane:ident, $seconds:literal $(, $method:item)*) => {
         impl $crate::peers::Call for $name {
             type Reply = $reply;
-            const METHOD: &'static str = concat!("/flexgate.peer.v7/", stringify!($name));
+            const METHOD: &'static str = concat!("/flexgate.peer.v8/", stringify!($name));
             const LANE: $crate::peers::Lane = $crate::peers::Lane::$lane;
             const TIMEOUT: std::time::Duration = std::time::Duration::from_secs($seconds);
             $($method)*

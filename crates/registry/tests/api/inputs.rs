@@ -13,7 +13,14 @@ use crate::exchange::*;
 fn changes<const N: usize>(files: [(&str, Option<&[u8]>); N]) -> BTreeMap<String, FileChange> {
     let change = |(name, content): (&str, Option<&[u8]>)| {
         let (content, dated) = (content.map(Bytes::copy_from_slice), START);
-        (name.to_owned(), FileChange { content, dated })
+        (
+            name.to_owned(),
+            FileChange {
+                content,
+                revision: None,
+                dated,
+            },
+        )
     };
     files.map(change).into()
 }

@@ -101,7 +101,14 @@ impl Deliveries {
             known
                 .undone
                 .insert(name.clone(), (newest.version.version + 1, Some(cause)));
-            changes.insert(name, FileChange { content, dated });
+            changes.insert(
+                name,
+                FileChange {
+                    content,
+                    revision: None,
+                    dated,
+                },
+            );
         }
         if changes.is_empty() {
             known.judged = Some(newest.clone());

@@ -102,7 +102,14 @@ impl Lost {
             let (kept, file) = (known.kept.get(name), newest.version.files.get(name));
             if let Some(kept) = kept.filter(|it| it.is_lost(cluster, file)) {
                 let (content, dated) = (kept.content.clone(), kept.file.dated);
-                lost.insert(name.into(), FileChange { content, dated });
+                lost.insert(
+                    name.into(),
+                    FileChange {
+                        content,
+                        revision: None,
+                        dated,
+                    },
+                );
             } else if let Some(file) = file
                 && kept.is_none_or(|it| it.file != *file || it.cluster != cluster)
             {

@@ -283,7 +283,14 @@ impl Deliveries {
         self.desk().state().misfits = set.refused;
         let change = |(name, dated)| {
             let content = (set.files.get(&name)).map(|it| Bytes::from_owner(it.bytes.clone()));
-            (name, FileChange { content, dated })
+            (
+                name,
+                FileChange {
+                    content,
+                    revision: None,
+                    dated,
+                },
+            )
         };
         Ok(dates.into_iter().map(change).collect())
     }

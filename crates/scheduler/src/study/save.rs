@@ -97,6 +97,7 @@ async fn frozen(
 ) -> Result<(String, FrozenArea)> {
     let now = now.iter().find(|it| it.area == part.area);
     let mut area = FrozenArea {
+        drift_mva: None,
         basis: part.basis,
         fallback: [part.setpoints[0][0], part.setpoints[0][1]],
         ties: part.ties.clone(),

@@ -128,6 +128,7 @@ async fn outages_that_came_before_a_case_that_moves_their_rows_are_refused() {
     // Its date stands in for a cut that kept the outages from the registry until now.
     let change = protocol::calls::FileChange {
         content: Some(case.to_text("turned").into()),
+        revision: None,
         dated: jiff::Timestamp::now() + std::time::Duration::from_hours(1),
     };
     let changes = [("transmission.m".into(), change)].into();
@@ -211,7 +212,11 @@ async fn what_an_administrator_delivers_is_judged_as_if_it_had_been_put() {
         let (content, dated) = (Some(text.into()), jiff::Timestamp::now());
         (
             name.to_owned(),
-            protocol::calls::FileChange { content, dated },
+            protocol::calls::FileChange {
+                content,
+                revision: None,
+                dated,
+            },
         )
     });
     admin

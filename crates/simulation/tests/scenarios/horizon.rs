@@ -81,6 +81,7 @@ fn deliver(world: &mut World, content: &'static str) -> Digest {
     let delivered = world.call(LONG, async move {
         let change = FileChange {
             content: Some(content.into()),
+            revision: None,
             dated: jiff::Timestamp::UNIX_EPOCH,
         };
         let changes = [("grid.m".into(), change)].into();

@@ -269,7 +269,7 @@ impl Book {
             Some(MeterReading {
                 at,
                 exchange,
-                accepted: Some(accepted),
+                rank: ledger::Rank::Timed(accepted),
             })
         };
         dates.filter_map(reading).collect()

@@ -157,9 +157,9 @@ impl MeterLog {
     /// The registry has acknowledged a batch.
     pub fn sent(&self, batch: &[MeterReading], outlet: Outlet) {
         let book = &mut *lock(&self.book);
-        for MeterReading { at, accepted, .. } in batch {
+        for MeterReading { at, rank, .. } in batch {
             if let Some(&row) = book.rows.get(at)
-                && (Some(row.accepted), row.sent_under) == (*accepted, None)
+                && (Some(row.accepted), row.sent_under) == (rank.time(), None)
             {
                 let sent_under = Some(outlet.declared);
                 book.put(*at, Row { sent_under, ..row });

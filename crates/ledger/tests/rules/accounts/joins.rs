@@ -88,7 +88,7 @@ impl Story {
         let reading = |&(at, mw): &(f64, f64)| MeterReading {
             at: START + SignedDuration::from_secs_f64(at),
             exchange: [mw, 0.0],
-            accepted: Some(START + SignedDuration::from_secs(seconds)),
+            rank: Rank::Timed(START + SignedDuration::from_secs(seconds)),
         };
         let last = rows[rows.len() - 1];
         let mut command = self.declaration(&[row(last.0 as i64, last.1)], Command::Declare);
