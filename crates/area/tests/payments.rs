@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use disk::SimulatedDisk;
-use flexgate_area::agent::{MeterLog, MeterRows, Outlet, Source, Tick};
+use flexgate_area::agent::{MeterLog, MeterRows, Outlet};
 use jiff::{SignedDuration, Timestamp};
 use ledger::*;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -15,16 +16,25 @@ fn time(seconds: i64) -> Timestamp {
     START + SignedDuration::from_secs(seconds)
 }
 
+fn meter_rows(rows: &[(i64, f64)]) -> MeterRows {
+    MeterRows::from_iter(rows.iter().map(|&(at, mw)| (time(at), [mw, 0.0])))
+}
+
 struct Copy {
     disk: Arc<SimulatedDisk>,
     log: MeterLog,
+    has_heard: bool,
 }
 
 impl Copy {
     fn on(disk: SimulatedDisk) -> Self {
         let disk = Arc::new(disk);
-        let log = MeterLog::open(disk.clone(), "boot");
-        Self { disk, log }
+        let log = MeterLog::open(disk.clone());
+        Self {
+            disk,
+            log,
+            has_heard: false,
+        }
     }
 
     fn lose_power(&mut self) {
@@ -43,6 +53,8 @@ struct World {
     now: i64,
     /// How fast each copy's clock is.
     errors: [i64; 2],
+    /// The feed's last.
+    revision: u64,
 }
 
 impl World {
@@ -61,6 +73,7 @@ impl World {
             sent: 0,
             now: 0,
             errors: [0; 2],
+            revision: 0,
         };
         world.apply(Command::Begin(Begin {
             start: START,
@@ -94,31 +107,38 @@ impl World {
         (self.active, self.stamp.incarnation) = (copy, previous + 1);
     }
 
-    /// As a `PUT` that gets its 200.
-    fn deliver(&self, copy: usize, rows: &[(i64, f64)]) {
-        let rows = MeterRows::from_iter(rows.iter().map(|&(at, mw)| (time(at), [mw, 0.0])));
+    /// As the feed's next `PUT`, which gets its 200.
+    fn deliver(&mut self, copy: usize, rows: &[(i64, f64)]) {
+        self.deliver_rows(copy, &meter_rows(rows));
+    }
+
+    fn deliver_rows(&mut self, copy: usize, rows: &MeterRows) {
+        self.revision += 1;
+        self.give_rows(copy, self.revision, rows);
+    }
+
+    fn give(&self, copy: usize, revision: u64, rows: &[(i64, f64)]) {
+        self.give_rows(copy, revision, &meter_rows(rows));
+    }
+
+    fn give_rows(&self, copy: usize, revision: u64, rows: &MeterRows) {
         let log = &self.copies[copy].log;
-        log.add(rows, Source::Sent, SignedDuration::ZERO, self.tick(copy));
+        log.tell_time(time(self.now + self.errors[copy]));
+        log.add_document(Revision::numbered(revision), rows);
         log.save().unwrap();
     }
 
-    fn tick(&self, copy: usize) -> Tick {
-        Tick {
-            steady: SignedDuration::from_secs(self.now),
-            wall: time(self.now + self.errors[copy]),
-        }
-    }
-
     fn send(&mut self, copy: usize) {
-        (self.copies[copy].log).tell_time(self.tick(copy), time(self.now));
+        (self.copies[copy].log).tell_time(time(self.now));
         loop {
-            let view = self.ledger.view("a").unwrap();
-            let outlet = Outlet {
-                start: view.cycle.start,
-                declared: view.status.metered_at,
-            };
-            let batch = self.copies[copy].log.next_batch(outlet);
-            let Some((last, earlier)) = batch.split_last() else {
+            let outlet = Outlet::of(&self.ledger.view("a").unwrap());
+            let Copy { log, has_heard, .. } = &mut self.copies[copy];
+            match std::mem::replace(has_heard, true) {
+                true => log.hear(outlet),
+                false => log.resume(outlet),
+            }
+            let batch = self.copies[copy].log.next_batch();
+            let Some(last) = batch.last() else {
                 return;
             };
             self.stamp.counter += 1;
@@ -132,7 +152,7 @@ impl World {
                         metered_at: last.at,
                     };
                     let metering = Metering {
-                        earlier: earlier.into(),
+                        earlier: batch.clone(),
                         drift_mva: None,
                     };
                     Command::Declare(
@@ -151,7 +171,8 @@ impl World {
                     readings: batch.clone(),
                 }),
             });
-            self.copies[copy].log.sent(&batch, outlet);
+            let declared = self.ledger.view("a").unwrap().status.metered_at;
+            self.copies[copy].log.sent(&batch, declared);
         }
     }
 
@@ -235,7 +256,8 @@ fn statements_show_the_integral_of_the_accepted_rows() {
                 fault @ 9..=11 => is_cut[fault - 9] ^= true,
                 _ => {}
             }
-            (0..dice.random_range(1..=2)).for_each(|copy| world.deliver(copy, &file));
+            world.revision += 1;
+            (0..dice.random_range(1..=2)).for_each(|copy| world.give(copy, world.revision, &file));
             (0..2)
                 .filter(|it| !is_cut[*it])
                 .for_each(|copy| world.send(copy));
@@ -350,7 +372,7 @@ fn a_repeated_row_corrects_the_other_copys() {
     for (now, copy, mw) in [(900, 0, 1.0), (910, 1, 2.0), (920, 0, 1.0)] {
         world.now = now;
         world.deliver(copy, &[(900, mw)]);
-        world.copies[copy].log.note_apart(world.tick(copy));
+        world.copies[copy].log.note_apart();
         world.send(copy);
         assert_eq!(world.ledger.view("a").unwrap().status.fallback[0], mw);
     }
@@ -412,7 +434,7 @@ fn a_restart_sends_a_growing_file_again_only_once() {
         world.deliver(0, &rows[..count]);
         world.send(0);
     }
-    assert_eq!(world.sent, 361 + 299);
+    assert_eq!(world.sent, 361 + 298);
     world.assert_integral(&rows, "a growing file and a restart");
 }
 
@@ -463,7 +485,7 @@ fn a_growing_file_costs_nothing_in_step_and_a_row_a_second_apart() {
             world.now += 10;
             world.deliver(0, &rows[..count]);
             if is_apart {
-                world.copies[0].log.note_apart(world.tick(0));
+                world.copies[0].log.note_apart();
             }
             world.send(0);
         }
@@ -487,10 +509,9 @@ fn a_period_that_is_sent_whole_replaces_samples_but_keeps_its_own_row_with_a_fra
             vec![first, between, row(900_000, 3.0)],
             vec![first, between, row(900_000, 2.0)],
         ] {
-            let mut file = MeterRows::from_iter(file);
-            mark_whole_periods(&mut file);
+            let file = MeterRows::from_iter(file);
             world.now += 10;
-            (world.copies[0].log).add(file, Source::Sent, SignedDuration::ZERO, world.tick(0));
+            world.deliver_rows(0, &file);
             world.send(0);
         }
         world.assert_integral(&[(450, 1.0), (900, 2.0)], "a fraction");
@@ -511,12 +532,130 @@ fn a_sliding_file_keeps_its_rows_with_fractions_through_a_restart() {
                 world.copies[0].log.save().unwrap();
                 world.copies[0].lose_power();
             }
-            let mut file = MeterRows::from_iter(rows[gone..].iter().copied());
-            mark_whole_periods(&mut file);
+            let file = MeterRows::from_iter(rows[gone..].iter().copied());
             world.now += 10;
-            (world.copies[0].log).add(file, Source::Sent, SignedDuration::ZERO, world.tick(0));
+            world.deliver_rows(0, &file);
             world.send(0);
         }
         world.assert_integral(&[(450, 1.0), (900, 2.0)], "a restart");
     }
+}
+
+/// Files overlap, repeat figures and send periods whole. Each copy gets them all, in an order of its own.
+#[test]
+fn the_same_documents_give_the_same_statement_in_any_order() {
+    for seed in 0..300 {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let mut files = Vec::from_iter((2..12).map(|revision| {
+            let dates = [
+                0, 1000, 300_250, 600_000, 700_500, 900_000, 1_200_750, 1_800_000,
+            ];
+            let dates = Vec::from_iter(dates.into_iter().filter(|_| dice.random_bool(0.6)));
+            let rows = dates.into_iter().map(|ms| {
+                let mw = [1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 2.0, 9e3][dice.random_range(0..8)];
+                (START + SignedDuration::from_millis(ms), [mw, 0.0])
+            });
+            (revision, MeterRows::from_iter(rows))
+        }));
+        let [mut direct, mut world] = [World::new(), World::new()];
+        (direct.now, world.now) = (1801, 1801);
+        for (revision, mut rows) in files.clone() {
+            mark_whole_periods(&mut rows);
+            let rank = Rank::Numbered(Revision::numbered(revision));
+            let readings =
+                rows.into_iter()
+                    .map(|(at, exchange)| MeterReading { at, exchange, rank });
+            let (area, stamp, readings) = ("a".into(), None, readings.collect());
+            direct.apply(Command::AddReadings(AddReadings {
+                area,
+                stamp,
+                readings,
+            }));
+        }
+        for copy in 0..=usize::from(seed % 2 == 0) {
+            if seed % 3 > 0 {
+                files.shuffle(&mut dice);
+            }
+            for (revision, rows) in &files {
+                world.give_rows(copy, *revision, rows);
+                match dice.random_range(0..8) {
+                    0 => world.copies[copy].lose_power(),
+                    1 | 2 => {}
+                    _ => world.send(copy),
+                }
+            }
+            world.send(copy);
+        }
+        let [expected, found] = [direct, world].map(|mut it| {
+            it.now += 3600;
+            it.end_cycles(|| 1);
+            statement(&it.records, START..time(1800), |_| true)
+        });
+        assert_eq!(expected.len(), 2);
+        assert_eq!(found, expected, "seed {seed}");
+    }
+}
+
+/// The correction was sent before the disk went back, and the file that undoes it grows on.
+#[test]
+fn a_repeated_row_corrects_one_that_an_old_disk_never_had() {
+    let mut world = World::new();
+    world.now = 1000;
+    world.deliver(0, &[(900, 1.0)]);
+    world.send(0);
+    let old = world.copies[0].disk.after_power_cut();
+    world.deliver(0, &[(900, 2.0)]);
+    world.send(0);
+    world.copies[0] = Copy::on(old);
+    world.send(0);
+    assert_eq!(world.copies[0].log.highest(), Revision::numbered(3));
+    world.deliver(0, &[(1000, 3.0)]);
+    world.send(0);
+    world.deliver(0, &[(900, 1.0), (1000, 3.0)]);
+    world.send(0);
+    world.assert_integral(&[(900, 1.0), (1000, 3.0)], "an old disk");
+}
+
+#[test]
+fn neither_a_sample_nor_revision_0_replaces_a_numbered_row() {
+    let mut world = World::new();
+    world.now = 2700;
+    world.deliver(0, &[(900, 1.0)]);
+    world.send(0);
+    for copy in [1, 0] {
+        world.give(copy, 0, &[(900, 7.0), (1800, 7.0), (2700, 3.0)]);
+        (world.copies[copy].log).add_samples(&meter_rows(&[(900, 8.0), (1800, 2.0)]));
+        world.send(copy);
+    }
+    world.assert_integral(&[(900, 1.0), (1800, 2.0), (2700, 3.0)], "gaps");
+}
+
+#[test]
+fn a_row_from_the_future_stays_void_when_its_document_is_read_again() {
+    let mut world = World::new();
+    world.now = 60;
+    let wrong = [(60, 1.0), (1500, 9.0)];
+    world.deliver(0, &wrong);
+    world.now = 120;
+    world.deliver(0, &[(120, 1.0)]);
+    world.copies[0].lose_power();
+    world.give(0, 2, &wrong);
+    world.now = 1800;
+    world.deliver(0, &[(900, 1.0), (1800, 2.0)]);
+    world.send(0);
+    world.assert_integral(&[(900, 1.0), (1800, 2.0)], "a void row");
+}
+
+#[test]
+fn a_correction_goes_before_a_long_files_repeats() {
+    let mut world = World::new();
+    let rows = Vec::from_iter((1..=8000).map(|it| (it, 1.0)));
+    world.now = 8000;
+    for _ in 0..2 {
+        world.deliver(0, &rows);
+        world.send(0);
+    }
+    world.deliver(0, &[(7000, 2.0)]);
+    let batch = world.copies[0].log.next_batch();
+    assert_eq!(Vec::from_iter(batch.iter().map(|it| it.at)), [time(7000)]);
 }

@@ -4,30 +4,51 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use ledger::{AddReadings, AreaView, Fallback, Limits, MeterReading, Metering};
+use ledger::{AddReadings, Fallback, Limits, MeterReading, Metering};
 use protocol::{Client, Error};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::meter_log::BATCH;
 use super::{Agent, MeterLog, Outlet, Setting, Site, persist, survive};
 
-/// The pauses between the calls for a backlog grow from the first to the second, at which they
-/// leave the area most of its allowance of writes.
+/// The pause after a call for a backlog. Only failures make it grow, as far as the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_mins(3)];
 /// How long such a call may hold up the next fallback.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How often a waiting copy sends the readings that it has been given.
 const WAITING_COPY_PAUSE: Duration = Duration::from_secs(30);
+/// These take a little over half of the area's allowance of writes, which each cycle fills up.
+const ROWS_A_CYCLE: f64 = 10.0 * BATCH as f64;
+/// A call costs as much of that allowance as this many rows.
+const ROWS_A_CALL: usize = 10;
 
-/// The last reading that the registry answered, and the limits that the area then had.
-pub(super) type Declared = (Fallback, Option<Limits>);
+/// What the registry has been sent.
+#[derive(Default)]
+pub(super) struct Declared {
+    /// The last reading that it answered, and the limits that the area then had.
+    last: Option<(Fallback, Option<Limits>)>,
+    pace: Pace,
+}
 
-impl Outlet {
-    fn of(view: &AreaView) -> Self {
-        Self {
-            start: view.cycle.start,
-            declared: view.status.metered_at,
-        }
+/// Keeps a long backlog from using up the writes that summaries need.
+#[derive(Default)]
+struct Pace {
+    spent: f64,
+    /// When that was so, and in which cycle.
+    as_of: Option<(Instant, u64)>,
+}
+
+impl Pace {
+    /// How many rows may go now.
+    fn room(&mut self, cycle: u64) -> usize {
+        self.spent = match self.as_of.replace((Instant::now(), cycle)) {
+            Some((then, last)) if last == cycle => {
+                let periods = then.elapsed().as_secs_f64() / summary::PERIOD.as_secs_f64();
+                (self.spent - periods * ROWS_A_CYCLE).max(0.0)
+            }
+            _ => 0.0,
+        };
+        (ROWS_A_CYCLE - self.spent) as usize
     }
 }
 
@@ -55,20 +76,20 @@ impl<S: Site> Agent<'_, S> {
         };
         // New limits may let in a reading that the old ones refused.
         let newest = Some((reading.clone(), view.status.terms.limits));
-        if newest == *declared {
+        if newest == declared.last {
             return Ok(());
         }
-        let mut outlet = Outlet::of(&view);
-        outlet.declared = outlet.declared.max(reading.metered_at);
-        let batch = log.map_or(Vec::new(), |it| it.batch_ending(reading.metered_at));
+        let room = declared.pace.room(view.cycle.number);
+        let batch = log.map_or(Vec::new(), |it| it.batch_ending(reading.metered_at, room));
+        declared.pace.spent += batch.len().saturating_sub(1) as f64;
         let earlier = batch.clone();
         let drift_mva = self.site.drift_mva();
         let metering = Metering { earlier, drift_mva };
         let declare = || (self.session).declare_reading(reading.clone(), metering.clone());
         let outcome = persist(declare).await;
-        *declared = newest;
+        declared.last = newest;
         if let (Some(log), Ok(())) = (log, &outcome) {
-            log.sent(&batch, outlet);
+            log.sent(&batch, view.status.metered_at.max(reading.metered_at));
         }
         (self.site).fallback_refused(outcome.as_ref().err().map(Error::to_string));
         survive(outcome).map(drop)
@@ -79,37 +100,41 @@ impl<S: Site> Agent<'_, S> {
         let Some(log) = self.site.meter_log() else {
             return std::future::pending().await;
         };
-        let (mut changes, mut due, mut pause) = (self.site.changes(), log.due(), PAUSES[0]);
+        let (mut views, mut due, mut pause) = (self.views.subscribe(), log.due(), PAUSES[0]);
         loop {
-            changes.mark_unchanged();
+            log.hear(Outlet::of(&views.borrow_and_update()));
             due.mark_unchanged();
-            if self.send_batch(log).await? {
-                sleep(pause).await;
-                pause = (3 * pause).min(PAUSES[1]);
-            } else {
-                pause = PAUSES[0];
-                tokio::select! {
+            match self.send_batch(log).await? {
+                Some(true) => pause = PAUSES[0],
+                Some(false) => pause = (3 * pause).min(PAUSES[1]),
+                None => tokio::select! {
                     biased;
-                    _ = changes.changed() => {}
-                    // As a rule a fallback takes them along meanwhile.
-                    _ = due.changed() => sleep(PAUSES[0]).await,
-                }
+                    _ = views.changed() => continue,
+                    // As a rule a fallback takes them along during the pause.
+                    _ = due.changed() => pause = PAUSES[0],
+                },
             }
+            sleep(pause).await;
         }
     }
 
-    /// Returns whether there was one.
-    async fn send_batch(&self, log: &MeterLog) -> Result<bool, Error> {
-        let _in_order = self.declared.lock().await;
-        let outlet = Outlet::of(&self.view());
-        let batch = log.next_batch(outlet);
-        if !batch.is_empty()
-            && let Ok(outcome) = timeout(PATIENCE, self.session.add_readings(batch.clone())).await
-            && survive(outcome)?.is_some()
-        {
-            log.sent(&batch, outlet);
+    /// Returns whether nothing failed, or `None` if nothing is due.
+    async fn send_batch(&self, log: &MeterLog) -> Result<Option<bool>, Error> {
+        let pace = &mut self.declared.lock().await.pace;
+        let (view, batch) = (self.view(), log.next_batch());
+        let cost = batch.len() + ROWS_A_CALL;
+        if batch.is_empty() {
+            return Ok(None);
+        } else if cost > pace.room(view.cycle.number) {
+            return Ok(Some(true));
         }
-        Ok(!batch.is_empty())
+        pace.spent += cost as f64;
+        let outcome = timeout(PATIENCE, self.session.add_readings(batch.clone())).await;
+        let is_taken = outcome.map_or(Ok(None), survive)?.is_some();
+        if is_taken {
+            log.sent(&batch, view.status.metered_at);
+        }
+        Ok(Some(is_taken))
     }
 }
 
@@ -122,19 +147,20 @@ pub(super) async fn send_while_waiting(
     let Some(log) = log else {
         return std::future::pending().await;
     };
-    let mut pause = WAITING_COPY_PAUSE;
+    let (mut pause, mut is_first) = (WAITING_COPY_PAUSE, true);
     loop {
         sleep(std::mem::replace(&mut pause, WAITING_COPY_PAUSE)).await;
         let Ok(view) = client.view(area).await else {
             continue;
         };
         let outlet = Outlet::of(&view);
-        if log.is_ahead_of(outlet.declared) {
-            log.send_again_after(outlet.declared);
+        match std::mem::take(&mut is_first) || log.is_ahead_of(outlet.declared) {
+            true => log.resume(outlet),
+            false => log.hear(outlet),
         }
-        let batch = log.next_batch(outlet);
+        let batch = log.next_batch();
         if !batch.is_empty() && add_unstamped(area, client, &batch).await {
-            log.sent(&batch, outlet);
+            log.sent(&batch, outlet.declared);
             // Both copies draw on one allowance.
             pause = pause.max(PAUSES[1] * batch.len() as u32 / BATCH as u32);
         }
@@ -144,19 +170,14 @@ pub(super) async fn send_while_waiting(
 impl MeterLog {
     /// A retired area can make no other call, but is still paid for its last periods.
     pub async fn send_last(&self, area: &str, client: &Client) {
-        self.guess_dates();
-        // It can't learn how far the registry has got.
-        let outlet = Outlet {
-            start: Timestamp::MIN,
-            declared: Timestamp::MIN,
-        };
         loop {
-            let batch = self.next_batch(outlet);
+            let batch = self.next_batch();
             let call = timeout(PATIENCE, add_unstamped(area, client, &batch));
             if batch.is_empty() || call.await != Ok(true) {
                 return;
             }
-            self.sent(&batch, outlet);
+            // It can't learn how far the registry has got.
+            self.sent(&batch, Timestamp::MIN);
         }
     }
 }

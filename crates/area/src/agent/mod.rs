@@ -22,7 +22,7 @@ use summary::Delivery;
 use tokio::sync::{Mutex, watch};
 
 pub use confine::Confine;
-pub use meter_log::{MeterLog, MeterRows, Outlet, Source, Tick};
+pub use meter_log::{MeterLog, MeterRows, Outlet};
 pub(crate) use site::next_gate;
 pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study, Unheeded};
 pub(crate) use store::{PROOFS, Store, decode_proof, is_proof, proof_path};
@@ -48,7 +48,7 @@ struct Agent<'a, S> {
     /// The last cycle whose gate it saw closed and, once that wait is over, any schedule that came.
     awaited: watch::Sender<(u64, Option<Option<Delivery>>)>,
     /// Locked while it sends any readings.
-    declared: Mutex<Option<metering::Declared>>,
+    declared: Mutex<metering::Declared>,
 }
 
 /// Runs an area until it must stop, because it may not call, or a twin has taken over and it is no standby.
@@ -89,7 +89,7 @@ async fn run_session<S: Site>(
     let view = persist(|| client.view(area)).await?;
     site.hear_inputs(&view.inputs);
     if let Some(log) = site.meter_log() {
-        log.send_again_after(view.status.metered_at);
+        log.resume(Outlet::of(&view));
     }
     let agent = Agent {
         area,

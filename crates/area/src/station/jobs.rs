@@ -275,7 +275,6 @@ impl Station {
                 }
             }
         }
-        self.tell_meter_log(&answers);
         // A trial needs the registry's time only to order two machines' meter rows.
         if self.config.trial {
             return is_agreed && answers.is_served;

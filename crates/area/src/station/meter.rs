@@ -1,4 +1,4 @@
-//! Turns the newest meter reading into a fallback, and keeps the log of readings dated and saved.
+//! Turns the newest meter reading into a fallback, and keeps the log of readings saved.
 //!
 //! A reading is declared whole, with each tie section's load beside it. Only the registry knows
 //! every switch, so it alone says which sections the reading holds.
@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use grid::{Conditions, Day};
 use ledger::Fallback;
+use tokio::time::sleep;
 
 use super::Station;
-use super::clock::{Answers, Now};
 use super::inputs::{self, Inputs, METER, Reading};
 use super::state::{Event, State, TICK};
-use crate::agent::{Setting, Site, Tick, watch_disk};
+use crate::agent::{Setting, Site, watch_disk};
 use crate::turns::Urgency;
 
 /// How far the stated errors can move the exchange in the day's first period, losses aside.
@@ -28,52 +28,31 @@ pub(super) fn drift_mva(day: &Day) -> f64 {
             .sum::<f64>()
 }
 
-impl From<Now> for Tick {
-    fn from(now: Now) -> Self {
-        let (steady, wall) = (now.on_boot_clock(now.files), now.wall);
-        Self { steady, wall }
-    }
-}
-
 impl Station {
-    /// If the replicas don't agree, the readings go by the same time as all else.
-    pub(super) fn tell_meter_log(&self, answers: &Answers) {
-        let (clock, now) = (self.horizon.borrow().clock, self.now());
-        let told = answers.bounds(now).map(|it| {
-            let [earliest, latest] = it.at(Tick::from(now).steady, now);
-            now.wall.clamp(earliest, latest)
-        });
-        let is_own = answers.is_served && answers.lag().is_none() && clock.is_sure(now);
-        if let Some(time) = told.or(is_own.then(|| clock.time(now))) {
-            self.meter_log.tell_time(now.into(), time);
-        }
-    }
-
-    fn seek_time(&self) {
-        if self.meter_log.awaits_time() {
-            self.ask_time.notify_one();
-        }
-    }
-
-    /// Gives the readings that await the time a chance to go along with the next fallback.
-    pub(super) async fn date_meter_log(&self) {
-        self.seek_time();
-        if self.meter_log.awaits_time() {
-            self.compare_clocks().await;
-        }
-    }
-
-    /// A `PUT` saves its own readings. This is for the files that are dropped in the folder.
+    /// A document's answer waits for its own rows to be saved. This is for the rest.
     pub(super) async fn keep_readings_saved(self: &Arc<Self>) -> Infallible {
-        loop {
-            self.seek_time();
-            let save = self.on_disk(|it| it.meter_log.save());
-            let failure = watch_disk(self, "readings", save).await.err();
-            self.fault("readings", failure.clone());
-            match failure {
-                Some(_) => tokio::time::sleep(TICK).await,
-                None => self.meter_log.changed().await,
+        let save = async {
+            loop {
+                let save = self.on_disk(|it| it.meter_log.save());
+                let failure = watch_disk(self, "readings", save).await.err();
+                self.fault("readings", failure.clone());
+                match failure {
+                    Some(_) => sleep(TICK).await,
+                    None => self.meter_log.changed().await,
+                }
             }
+        };
+        let tell_time = async {
+            loop {
+                let clock = self.horizon.borrow().clock;
+                self.meter_log.tell_time(clock.time(self.now()));
+                sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            never = tell_time => never,
+            never = save => never,
         }
     }
 

@@ -8,7 +8,7 @@ use jiff::{SignedDuration, Timestamp};
 use super::clock::{Clock, Now};
 use super::inputs::{self, METER, Reader, Revision};
 use super::lock;
-use crate::agent::{MeterRows, Source};
+use crate::agent::MeterRows;
 
 impl Reader {
     /// They count even while the other files are bad.
@@ -20,40 +20,18 @@ impl Reader {
             return;
         }
         let rows = rows_of(revision);
-        let source = match revision.arrivals.get(METER).map(|it| it.way) {
-            _ if is_sampled(file) => Source::Sampled,
-            Some(Way::Watched) => Source::Sent,
-            Some(Way::Imposed) => Source::Shipped,
-            Some(Way::Found) | None => Source::Found,
-        };
-        let ages = self.ages();
-        let older = match source {
-            Source::Sampled => Some(ages.of_newest(&rows)),
-            // A log that ends where the file does has missed nothing, and knows of nothing later.
-            _ if self.meter_log.newest() == rows.keys().next_back().copied() => None,
-            _ => ages.if_restored(revision),
-        };
-        self.log(
-            rows,
-            source,
-            ages.of(file).max(older.unwrap_or(SignedDuration::MIN)),
-        );
+        if is_sampled(file) {
+            return self.meter_log.add_samples(&rows);
+        }
+        // Until files are numbered, each follows the last.
+        self.meter_log
+            .add_document(self.meter_log.highest().amended(), &rows);
     }
 
-    /// For rows whose file never comes into force, and whose dates may be so far `ahead`. It blocks.
-    pub(super) fn log_backlog(&self, rows: MeterRows, ahead: SignedDuration) -> Result<(), String> {
-        let age = self.ages().of_newest(&rows);
-        self.log(rows, Source::Backlog, age + ahead);
+    /// For rows whose file never comes into force. It blocks.
+    pub(super) fn log_backlog(&self, rows: MeterRows, _: SignedDuration) -> Result<(), String> {
+        self.meter_log.add_samples(&rows);
         self.meter_log.save()
-    }
-
-    fn log(&self, mut rows: MeterRows, source: Source, age: SignedDuration) {
-        ledger::mark_whole_periods(&mut rows);
-        (self.meter_log).add(rows, source, age, (self.clocks)().into());
-    }
-
-    fn ages(&self) -> Ages {
-        Ages(self.horizon.borrow().clock, (self.clocks)())
     }
 }
 

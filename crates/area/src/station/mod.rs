@@ -215,7 +215,7 @@ impl Station {
     ) -> (Arc<Self>, Jobs, Arc<F>) {
         let ((sender, events), (jobs, ordered)) = (mpsc::channel(), unbounded_channel());
         let (post, horizon) = (Post(sender, Arc::default()), watch::Sender::new(horizon));
-        let meter_log = Arc::new(MeterLog::open(around.disk.clone(), &around.boot));
+        let meter_log = Arc::new(MeterLog::open(around.disk.clone()));
         let has_saved = inbox::has_saved(&config.state);
         let folder = open(Reader {
             meter_log: meter_log.clone(),

@@ -447,9 +447,7 @@ impl Site for Arc<Station> {
 
     async fn fallback(&self, setting: &Setting) -> Option<Fallback> {
         let setting = self.own(setting);
-        let fallback = self.blocking(move |it| it.metered(&setting)).await;
-        self.date_meter_log().await;
-        fallback
+        self.blocking(move |it| it.metered(&setting)).await
     }
 
     fn meter_log(&self) -> Option<&crate::agent::MeterLog> {

@@ -1,291 +1,319 @@
 //! Which of the rows that this copy has been given stand, and which the registry lacks.
+//!
+//! A row that a document only repeats must reach the registry with its new revision, since another
+//! copy may have sent a different figure with one in between. But a file that grows repeats every
+//! row each time. So the newest document's repeats are held back until they could matter.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use jiff::{SignedDuration, Timestamp};
-use ledger::MeterReading;
+use ledger::{MeterReading, Rank, Revision};
 use serde::{Deserialize, Serialize};
+use summary::PERIOD;
 
-use super::timing::{Arrival, Tick, Timing};
-use super::{BATCH, DATING_ERROR, MeterRows, Source};
+use super::{BATCH, MeterRows, Outlet};
 
 /// How far ahead a meter's clock may be.
 const METER_AHEAD: SignedDuration = SignedDuration::from_mins(1);
-/// In the long run, rows that a file only repeats are sent again at one in this time.
+/// In the long run, doubts have repeats sent again at one in this time.
 const PER_REPEAT: SignedDuration = SignedDuration::from_secs(1);
-/// How long an earlier run's repeats wait for the next file. A growing one has them all, and they then go only once.
-const NEXT_FILE: SignedDuration = SignedDuration::from_secs(15);
 
+#[derive(Default)]
 pub struct Book {
     pub rows: BTreeMap<Timestamp, Row>,
-    pub unsent: BTreeSet<Timestamp>,
-    /// Those that can't yet be ordered against any others.
-    pub undated: BTreeMap<Timestamp, Undated>,
+    /// The dates of the rows that are [`Stage::New`], and of those that are [`Stage::Repeated`].
+    pub unsent: [BTreeSet<Timestamp>; 2],
     /// The hours whose files are out of date.
     pub unsaved: BTreeSet<Timestamp>,
     pub has_unsaved_repeats: bool,
-    /// The latest date that has come.
-    pub reached: Option<Timestamp>,
-    timing: Timing,
-    /// The last file's rows. One that grows brings them again.
-    last: Option<MeterRows>,
-    /// Those that were sent to this copy again since they were last taken, if any file has been since the last renewal.
-    repeated: Option<Repeats>,
-    /// Those that an earlier run left. They are taken before this one has any.
-    inherited: Option<Repeats>,
-    /// By the boot clock.
-    started: Option<SignedDuration>,
-    /// Whether the registry may have had other rows in their place, from the other copy or a later disk.
-    is_apart: bool,
-    /// Until when the repeats so far use up their allowance, by the boot clock.
-    spent_until: SignedDuration,
+    /// Of every document so far.
+    highest: Revision,
+    held: Repeats,
+    /// Up to this revision, the registry may get rows that this copy never sees.
+    doubted: Revision,
+    /// How long until the doubts so far have earned the repeats that they cost.
+    debt: SignedDuration,
+    /// As last heard.
+    pub outlet: Option<Outlet>,
+    /// The area's time. It says only which rows are in the future, and orders none.
+    now: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Row {
     pub exchange: [f64; 2],
     /// It goes with the row, so that sending it again, from any copy or old disk, undoes no correction.
-    pub accepted: Timestamp,
-    /// The date of the registry's fallback once it had this row. A registry with no later one may lack it.
-    pub sent_under: Option<Timestamp>,
+    pub rank: Rank,
+    pub stage: Stage,
 }
 
-type Undated = ([f64; 2], Arrival);
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Stage {
+    New,
+    /// The registry has had this figure, with a lower rank. New figures go first.
+    Repeated,
+    /// With the date of the registry's fallback once it had this row. A registry with no later one may lack it.
+    Sent(Timestamp),
+    /// Its date was wrong. It stays, so that reading its document again doesn't bring it back.
+    Void,
+}
 
-/// Rows of the last file that was sent, and when it was.
-pub type Repeats = (MeterRows, Arrival);
+/// The rows of one document whose figures are in the book already, with a lower rank.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Repeats {
+    revision: Revision,
+    rows: MeterRows,
+}
 
 /// One hour's file.
-pub type Stored = (Vec<(Timestamp, Row)>, Vec<(Timestamp, Undated)>);
+pub type Stored = Vec<(Timestamp, Row)>;
 
 /// A file that is out of date, and what it should hold.
 pub enum Unsaved {
     Hour(Timestamp, Stored),
-    Repeats(Option<Repeats>),
+    Repeats(Repeats),
 }
 
 impl Book {
-    pub fn new(
-        boot: &str,
-        files: impl Iterator<Item = Stored>,
-        inherited: Option<Repeats>,
-    ) -> Self {
-        let mut book = Self {
-            rows: BTreeMap::new(),
-            unsent: BTreeSet::new(),
-            undated: BTreeMap::new(),
-            unsaved: BTreeSet::new(),
-            has_unsaved_repeats: false,
-            reached: None,
-            timing: Timing::new(boot),
-            last: None,
-            repeated: None,
-            inherited,
-            started: None,
-            is_apart: true,
-            spent_until: SignedDuration::ZERO,
+    /// For rows that are on the disk as they are.
+    pub fn load(&mut self, rows: Stored) {
+        for (at, row) in rows {
+            self.put(at, row);
+            self.unsaved.remove(&hour_of(at));
+        }
+    }
+
+    /// The hours are saved first, so they may be the newer.
+    pub fn load_repeats(&mut self, mut held: Repeats) {
+        let rank = Rank::Numbered(held.revision);
+        held.rows.retain(|at, _| rank_in(&self.rows, *at) < rank);
+        (self.highest, self.held) = (self.highest.max(held.revision), held);
+    }
+
+    pub fn highest(&self) -> Revision {
+        (self.outlet).map_or(self.highest, |it| it.highest.max(self.highest))
+    }
+
+    /// Of the row that stands for that date.
+    pub fn rank(&self, at: Timestamp) -> Option<Rank> {
+        match self.held.rows.contains_key(&at) {
+            true => Some(Rank::Numbered(self.held.revision)),
+            false => self.rows.get(&at).map(|it| it.rank.in_effect()),
+        }
+    }
+
+    pub fn add_samples(&mut self, samples: &MeterRows) {
+        self.void_future(samples);
+        for (&at, &exchange) in samples {
+            if self.rank(at) < Some(Rank::Timed(at)) {
+                self.take(at, exchange, Rank::Timed(at), Stage::New);
+            }
+        }
+    }
+
+    pub fn add_document(&mut self, revision: Revision, file: &MeterRows) {
+        self.void_future(file);
+        let taken = match revision > self.held.revision {
+            true => self.add_newest(revision, file),
+            false => self.add_late(Rank::Numbered(revision), file),
         };
-        for (rows, undated) in files {
-            rows.into_iter().for_each(|(at, row)| book.put(at, row));
-            book.undated.extend(undated);
-        }
-        book.unsaved.clear();
-        book
+        self.highest = self.highest.max(revision);
+        self.release_samples_under(taken);
+        self.release_doubted();
     }
 
-    pub fn add(&mut self, rows: MeterRows, source: Source, age: SignedDuration, now: Tick) {
-        let (arrival, time) = (self.timing.arrival(age, now), self.timing.time(now));
-        // A start reads the last file again.
-        let is_copy = matches!(source, Source::Shipped | Source::Sampled)
-            || source == Source::Found && self.last.is_none();
-        let newest = rows.keys().next_back().copied();
-        let dated_from = newest.filter(|_| matches!(source, Source::Sampled | Source::Backlog));
-        let mut news = BTreeSet::new();
-        for (&at, &exchange) in &rows {
-            let is_repeat = self.last.as_ref().and_then(|it| it.get(&at)) == Some(&exchange);
-            if !(is_repeat || is_copy && self.figure(at) == Some(exchange)) {
-                news.extend(ledger::samples_under(&rows, at).chain([at]));
+    /// Returns the dates of the rows that are now due.
+    fn add_newest(&mut self, revision: Revision, file: &MeterRows) -> Vec<Timestamp> {
+        let (rank, rows) = (Rank::Numbered(revision), MeterRows::new());
+        let mut last = std::mem::replace(&mut self.held, Repeats { revision, rows });
+        self.has_unsaved_repeats |= !last.rows.is_empty();
+        let mut taken = Vec::new();
+        for (&at, &exchange) in file {
+            let known = last.rows.remove(&at).or_else(|| self.figure(at));
+            if rank_in(&self.rows, at) >= rank {
+                continue;
+            } else if known == Some(exchange) {
+                self.held.rows.insert(at, exchange);
+                self.has_unsaved_repeats = true;
+            } else {
+                self.take(at, exchange, rank, Stage::New);
+                taken.push(at);
             }
         }
-        let newest = newest.filter(|_| source != Source::Backlog);
-        if newest.is_some() {
-            self.take_last_repeats(&rows, &news);
-            if source == Source::Sent {
-                self.take_inherited();
+        for (at, exchange) in last.rows {
+            self.take(at, exchange, Rank::Numbered(last.revision), Stage::Repeated);
+            taken.push(at);
+        }
+        // A sample or a wild row that it leaves out may give way to the rows around it, once they rank higher.
+        if let Some((first, end)) = self.held.rows.keys().next().zip(file.keys().next_back()) {
+            let first = file.range(..*first).next_back().map_or(first, |it| it.0);
+            let left_out = (self.rows.range(first..end)).filter(|it| !file.contains_key(it.0));
+            for (at, rank) in Vec::from_iter(left_out.map(|it| (*it.0, it.1.rank.in_effect()))) {
+                taken.extend(self.release_around(at, rank));
             }
         }
-        for &at in &news {
-            let older = dated_from.unwrap_or(at).duration_since(at);
-            self.take(at, (rows[&at], self.timing.arrival(age + older, now)));
-        }
-        if let Some(newest) = newest {
-            if source == Source::Sent {
-                let repeats = rows.iter().filter(|it| !news.contains(it.0));
-                let repeats = MeterRows::from_iter(repeats.map(|(at, it)| (*at, *it)));
-                self.has_unsaved_repeats |= !repeats.is_empty();
-                self.repeated = Some((repeats, arrival));
-            }
-            self.last = Some(rows);
-            self.renew(now);
-            if let Some(time) = time {
-                self.remove_after(newest.max(time + METER_AHEAD));
-            }
-        }
-        self.settle(now);
+        taken
     }
 
-    pub fn note_apart(&mut self, now: Tick) {
-        self.is_apart = true;
-        self.renew(now);
-        self.settle(now);
-    }
-
-    pub fn tell_time(&mut self, now: Tick, time: Timestamp) {
-        self.timing.tell(now, time);
-        self.renew(now);
-        self.settle(now);
+    /// The same. The other copy may have sent these already.
+    fn add_late(&mut self, rank: Rank, file: &MeterRows) -> Vec<Timestamp> {
+        let mut taken = Vec::new();
+        for (&at, &exchange) in file {
+            let differs = self.figure(at) != Some(exchange);
+            if differs && rank_in(&self.rows, at) < rank.in_effect() {
+                taken.extend(self.release_around(at, rank));
+            }
+            if self.rank(at) < Some(rank.in_effect()) {
+                let stage = if differs { Stage::New } else { Stage::Repeated };
+                self.take(at, exchange, rank, stage);
+                taken.push(at);
+            }
+        }
+        taken
     }
 
     fn figure(&self, at: Timestamp) -> Option<[f64; 2]> {
-        let undated = self.undated.get(&at).map(|it| it.0);
-        undated.or(self.rows.get(&at).map(|it| it.exchange))
+        let row = self.rows.get(&at).filter(|it| it.stage != Stage::Void);
+        row.map(|it| it.exchange)
     }
 
-    fn take(&mut self, at: Timestamp, row: Undated) {
-        if !(self.undated.get(&at)).is_some_and(|it| row.1.is_well_before(&it.1)) {
-            self.undated.insert(at, row);
-            self.unsaved.insert(hour_of(at));
-        }
-    }
-
-    /// Those that this file no longer has. The other copy may yet fail to pass them on.
-    fn take_last_repeats(&mut self, file: &MeterRows, news: &BTreeSet<Timestamp>) {
-        for (rows, _) in self.repeated.iter_mut().chain(&mut self.inherited) {
-            self.has_unsaved_repeats |= rows.extract_if(.., |at, _| news.contains(at)).count() > 0;
-        }
-        if let Some((rows, arrival)) = &mut self.repeated {
-            let gone = rows.extract_if(.., |at, _| !file.contains_key(at));
-            let gone = (gone.collect(), *arrival);
-            self.take_repeats(self.with_samples(gone));
-        }
-    }
-
-    /// One that restates a period would replace its own file's samples, unless they go with it.
-    fn with_samples(&self, (mut rows, arrival): Repeats) -> Repeats {
-        if let Some(file) = &self.last {
-            let own = rows.keys().flat_map(|at| ledger::samples_under(file, *at));
-            let standing = own.filter(|at| self.figure(*at).is_none_or(|it| it == file[at]));
-            rows.extend(Vec::from_iter(standing.map(|at| (at, file[&at]))));
-        }
-        (rows, arrival)
-    }
-
-    fn take_repeats(&mut self, (rows, arrival): Repeats) {
-        self.has_unsaved_repeats |= !rows.is_empty();
-        for (at, exchange) in rows {
-            self.take(at, (exchange, arrival));
-        }
-    }
-
-    fn take_inherited(&mut self) {
-        if let Some(repeats) = self.inherited.take() {
-            self.take_repeats(repeats);
-        }
-    }
-
-    /// While the copies are in step, each sees the other's files, so a repeat can wait.
-    fn renew(&mut self, now: Tick) {
-        // Many wait longer, since to send them twice would use up the writes that a correction needs.
-        let beyond = (self.inherited.as_ref()).map_or(0, |it| it.0.len().saturating_sub(BATCH));
-        let wait = NEXT_FILE + PER_REPEAT * beyond as i32;
-        if now.steady >= *self.started.get_or_insert(now.steady) + wait {
-            self.take_inherited();
-        }
-        let is_due = self.is_apart && self.spent_until <= now.steady + PER_REPEAT * BATCH as i32;
-        if let Some((rows, arrival)) = self.repeated.take_if(|_| is_due) {
-            self.spent_until = self.spent_until.max(now.steady) + PER_REPEAT * rows.len() as i32;
-            self.take_repeats(self.with_samples((rows, arrival)));
-            self.is_apart = false;
-        }
-    }
-
-    /// Those that are dated after both the newest file's and the present were wrong.
-    fn remove_after(&mut self, date: Timestamp) {
-        let later = (Excluded(date), Unbounded);
-        let undated = self.undated.extract_if(later, |_, _| true).map(|it| it.0);
-        for at in Vec::from_iter(undated.chain(self.rows.range(later).map(|it| *it.0))) {
-            self.remove(at);
-        }
-    }
-
-    fn settle(&mut self, now: Tick) {
-        if let Some(time) = self.timing.time(now) {
-            self.reached = Some(time + METER_AHEAD);
-            self.date_all(time);
-        }
-    }
-
-    pub fn date_all(&mut self, time: Timestamp) {
-        for (at, (exchange, arrival)) in std::mem::take(&mut self.undated) {
-            let delivered = self.timing.date(&arrival);
-            let accepted = match self.rows.get(&at) {
-                // An old file has come back.
-                Some(known) if delivered + DATING_ERROR < known.accepted.min(time) => {
-                    self.unsaved.insert(hour_of(at));
-                    continue;
-                }
-                // A clock that has gone back must not put a correction before what it corrects.
-                Some(known) => delivered.max(known.accepted + SignedDuration::from_nanos(1)),
-                None => delivered,
-            };
-            let row = Row {
+    fn take(&mut self, at: Timestamp, exchange: [f64; 2], rank: Rank, stage: Stage) {
+        let is_new = self.unsent[0].contains(&at);
+        let stage = if is_new { Stage::New } else { stage };
+        self.put(
+            at,
+            Row {
                 exchange,
-                accepted,
-                sent_under: None,
-            };
-            self.put(at, row);
+                rank,
+                stage,
+            },
+        );
+    }
+
+    /// Makes the repeat of that date due. Returns whether one was held.
+    pub fn release(&mut self, at: Timestamp, stage: Stage) -> bool {
+        let held = self.held.rows.remove(&at);
+        if let Some(exchange) = held {
+            self.take(at, exchange, Rank::Numbered(self.held.revision), stage);
         }
+        held.is_some()
+    }
+
+    /// Those that share a period with a rival row, and that the registry doesn't know to rank higher.
+    fn release_around(&mut self, at: Timestamp, rival: Rank) -> Vec<Timestamp> {
+        let [from, until] = [-PERIOD, PERIOD].map(|it| at.checked_add(it).unwrap_or(at));
+        let near = self.held.rows.range(from..=until).map(|it| *it.0);
+        let dates = Vec::from_iter(near.filter(|at| rank_in(&self.rows, *at) <= rival));
+        dates
+            .iter()
+            .for_each(|at| _ = self.release(*at, Stage::New));
+        dates
+    }
+
+    /// A row that restates a period would replace its own document's samples, unless they go with it.
+    pub fn release_samples_under(&mut self, dates: Vec<Timestamp>) {
+        for at in dates {
+            for sample in Vec::from_iter(ledger::samples_under(&self.held.rows, at)) {
+                self.release(sample, self.rows[&at].stage);
+            }
+        }
+    }
+
+    fn release_doubted(&mut self) {
+        if self.debt <= PER_REPEAT * BATCH as i32 {
+            let is_doubted = |at: &_| rank_in(&self.rows, *at) < Rank::Numbered(self.doubted);
+            let dates = Vec::from_iter(self.held.rows.keys().copied().filter(is_doubted));
+            self.debt += PER_REPEAT * dates.len() as i32;
+            (dates.iter()).for_each(|at| _ = self.release(*at, Stage::Repeated));
+            self.release_samples_under(dates);
+        }
+    }
+
+    pub fn note_apart(&mut self) {
+        if self.doubted < self.highest() {
+            self.doubted = self.highest();
+            self.release_doubted();
+        }
+    }
+
+    pub fn tell_time(&mut self, now: Timestamp) {
+        let passed = self.now.replace(now).map(|it| now.duration_since(it));
+        let was_in_debt = self.debt > PER_REPEAT * BATCH as i32;
+        self.debt -= (passed.unwrap_or_default()).clamp(SignedDuration::ZERO, self.debt);
+        if was_in_debt {
+            self.release_doubted();
+        }
+    }
+
+    /// The latest date that has come. A trial's readings may be ahead of every clock.
+    pub fn reached(&self) -> Timestamp {
+        let declared = self.outlet.map_or(Timestamp::MIN, |it| it.declared);
+        (self.now).map_or(Timestamp::MAX, |it| declared.max(it + METER_AHEAD))
+    }
+
+    /// If this file has the meter's present reading, the rows that are still in the future were wrong.
+    fn void_future(&mut self, file: &MeterRows) {
+        let (Some(now), Some(&last)) = (self.now, file.keys().next_back()) else {
+            return;
+        };
+        let reached = self.reached();
+        if (now - PERIOD..=reached).contains(&last)
+            && self.rows.range(last..=reached).next().is_none()
+        {
+            let future = self.rows.range((Excluded(reached), Unbounded));
+            let future = Vec::from_iter(
+                future
+                    .filter(|it| it.1.stage != Stage::Void)
+                    .map(|it| *it.0),
+            );
+            for at in future {
+                self.release(at, Stage::Void);
+                self.set_stage(at, Stage::Void);
+            }
+        }
+    }
+
+    pub fn set_stage(&mut self, at: Timestamp, stage: Stage) {
+        self.put(
+            at,
+            Row {
+                stage,
+                ..self.rows[&at]
+            },
+        );
     }
 
     pub fn put(&mut self, at: Timestamp, row: Row) {
         self.remove(at);
         self.rows.insert(at, row);
-        self.unsent.extend(row.sent_under.is_none().then_some(at));
+        self.highest = self.highest.max(row.rank.revision().unwrap_or_default());
+        for (dates, stage) in self.unsent.iter_mut().zip([Stage::New, Stage::Repeated]) {
+            dates.extend((row.stage == stage).then_some(at));
+        }
     }
 
     pub fn remove(&mut self, at: Timestamp) {
         self.rows.remove(&at);
-        self.unsent.remove(&at);
+        self.unsent.iter_mut().for_each(|it| _ = it.remove(&at));
         self.unsaved.insert(hour_of(at));
     }
 
     pub fn readings<'a>(&self, dates: impl Iterator<Item = &'a Timestamp>) -> Vec<MeterReading> {
         let reading = |&at| {
-            let dated = self.rows.get(&at).map(|it| (it.exchange, it.accepted));
-            // It must replace no other until its time is known.
-            let undated = || Some((self.undated.get(&at)?.0, Timestamp::UNIX_EPOCH));
-            let (exchange, accepted) = dated.or_else(undated)?;
-            Some(MeterReading {
-                at,
-                exchange,
-                rank: ledger::Rank::Timed(accepted),
-            })
+            let &Row { exchange, rank, .. } = self.rows.get(&at)?;
+            Some(MeterReading { at, exchange, rank })
         };
         dates.filter_map(reading).collect()
     }
 
-    /// The hours go first, since they have the repeats that have been taken.
+    /// The hours go first, since they have the repeats that have been released.
     pub fn take_unsaved(&mut self) -> Option<Unsaved> {
         if let Some(hour) = self.unsaved.pop_first() {
-            let rows = (of_hour(&self.rows, hour), of_hour(&self.undated, hour));
-            return Some(Unsaved::Hour(hour, rows));
+            let rows = (self.rows.range(hour..)).take_while(|it| hour_of(*it.0) == hour);
+            return Some(Unsaved::Hour(hour, rows.map(|it| (*it.0, *it.1)).collect()));
         }
-        std::mem::take(&mut self.has_unsaved_repeats).then(|| {
-            let own = self.repeated.clone().map(|it| self.with_samples(it));
-            let repeats = own.or_else(|| self.inherited.clone());
-            Unsaved::Repeats(repeats.filter(|it| !it.0.is_empty()))
-        })
+        std::mem::take(&mut self.has_unsaved_repeats).then(|| Unsaved::Repeats(self.held.clone()))
     }
 
     pub fn note_unsaved(&mut self, file: Unsaved) {
@@ -296,9 +324,9 @@ impl Book {
     }
 }
 
-fn of_hour<T: Copy>(rows: &BTreeMap<Timestamp, T>, hour: Timestamp) -> Vec<(Timestamp, T)> {
-    let rows = rows.range(hour..).take_while(|it| hour_of(*it.0) == hour);
-    rows.map(|(at, it)| (*at, *it)).collect()
+/// The rank that the registry has for that date, or is about to get.
+fn rank_in(rows: &BTreeMap<Timestamp, Row>, at: Timestamp) -> Rank {
+    (rows.get(&at)).map_or(Rank::Unranked, |it| it.rank.in_effect())
 }
 
 fn hour_of(at: Timestamp) -> Timestamp {

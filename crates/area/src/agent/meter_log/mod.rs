@@ -1,38 +1,36 @@
 //! Every meter reading that this copy has accepted, and whether the registry has it.
 //!
-//! Each hour's readings are one file of the state folder, and the last delivery's repeats are another.
+//! Each hour's readings are one file of the state folder, and the newest document's repeats are another.
 //! Only [`MeterLog::save`] waits for the disk, so a slow one holds up no fallback.
 
 mod book;
-mod timing;
+mod earlier;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use disk::{Disk, Format};
 use jiff::{SignedDuration, Timestamp};
-use ledger::MeterReading;
+use ledger::{AreaView, MeterReading, Rank, Revision};
 use tokio::sync::{Notify, watch};
 
-use book::{Book, Row, Stored, Unsaved};
-pub use timing::Tick;
+use book::{Book, Stage, Unsaved};
 
 const FOLDER: &str = "meter";
 const FORMAT: Format = Format {
     name: "meter readings",
-    version: 1,
+    version: 2,
 };
 const REPEATS: &str = "meter/repeats";
 const REPEATS_FORMAT: Format = Format {
     name: "repeated meter readings",
-    version: 1,
+    version: 2,
 };
 /// How long a reading is kept once the registry has it, which may yet be restored from a backup.
 const KEPT: SignedDuration = SignedDuration::from_hours(8 * 24);
-/// Files that are dated closer than this are taken in the order in which they are seen.
-const DATING_ERROR: SignedDuration = SignedDuration::from_secs(1);
-/// This many rows take a tenth of the area's allowance of writes.
-pub(super) const BATCH: usize = 2400;
+/// The most rows in one call.
+pub const BATCH: usize = 2400;
 
 pub type MeterRows = BTreeMap<Timestamp, [f64; 2]>;
 
@@ -46,92 +44,121 @@ pub struct MeterLog {
     due: watch::Sender<()>,
 }
 
-/// How some rows came.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Source {
-    /// Their file was seen to be delivered to this copy.
-    Sent,
-    /// It may be a copy of an earlier one.
-    Found,
-    /// The other copy has passed it on.
-    Shipped,
-    /// Their file is a gateway's. Another gateway may bring the same ones late, so each is as old as its date.
-    Sampled,
-    /// Each is as old as its date, and their file never came into force.
-    Backlog,
-}
-
 /// How far the registry has got.
 #[derive(Clone, Copy)]
 pub struct Outlet {
     /// Its cycle's start.
     pub start: Timestamp,
-    /// The date of the fallback that the registry has, or is about to get.
+    /// The date of its fallback.
     pub declared: Timestamp,
+    /// Among the rows that it has.
+    pub highest: Revision,
+}
+
+impl Outlet {
+    pub fn of(view: &AreaView) -> Self {
+        Self {
+            start: view.cycle.start,
+            declared: view.status.metered_at,
+            highest: view.meter_revision,
+        }
+    }
 }
 
 impl MeterLog {
     /// It writes nothing. It blocks.
-    pub fn open(disk: Arc<dyn Disk>, boot: &str) -> Self {
+    pub fn open(disk: Arc<dyn Disk>) -> Self {
         let lost = |error: &_| tracing::error!(%error, "some saved meter readings are lost");
+        let is_earlier = |error: &io::Error| error.kind() == ErrorKind::Unsupported;
+        let mut book = Book::default();
         let names = disk.list(FOLDER).inspect_err(lost).unwrap_or_default();
-        let hours = names.iter().filter(|it| it.parse::<i64>().is_ok());
-        let files = hours.filter_map(|name| {
-            let file = FORMAT.load::<Stored>(&*disk, &format!("{FOLDER}/{name}"));
-            file.inspect_err(lost).ok()?
-        });
-        let repeats = REPEATS_FORMAT.load(&*disk, REPEATS).inspect_err(lost);
+        for name in names.iter().filter(|it| it.parse::<i64>().is_ok()) {
+            let path = format!("{FOLDER}/{name}");
+            let loaded = match FORMAT.load(&*disk, &path) {
+                Err(error) if is_earlier(&error) => earlier::load_hour(&mut book, &*disk, &path),
+                rows => rows.map(|it| book.load(it.unwrap_or_default())),
+            };
+            loaded.inspect_err(lost).ok();
+        }
+        let loaded = match REPEATS_FORMAT.load(&*disk, REPEATS) {
+            Err(error) if is_earlier(&error) => earlier::load_repeats(&mut book, &*disk),
+            rows => rows.map(|it| book.load_repeats(it.unwrap_or_default())),
+        };
+        loaded.inspect_err(lost).ok();
         Self {
-            disk: disk.clone(),
-            book: Book::new(boot, files, repeats.ok().flatten().flatten()).into(),
+            disk,
+            book: book.into(),
             saving: Mutex::default(),
             changed: Notify::new(),
             due: watch::Sender::default(),
         }
     }
 
-    /// Takes the rows of a delivery that came `age` ago. Where rows go by their dates, that is the newest one's age.
-    pub fn add(&self, rows: MeterRows, source: Source, age: SignedDuration, now: Tick) {
-        self.edit(|book| book.add(rows, source, age, now));
+    /// Documents may come in any order, and any number of times. Revision 0 only fills gaps.
+    pub fn add_document(&self, revision: Revision, rows: &MeterRows) {
+        let mut rows = rows.clone();
+        ledger::mark_whole_periods(&mut rows);
+        self.edit(|book| book.add_document(revision, &rows));
     }
 
-    /// The other copy may be given files that this one never sees.
-    pub fn note_apart(&self, now: Tick) {
-        self.edit(|book| book.note_apart(now));
+    /// A gateway's samples lose to any numbered row of the same date.
+    pub fn add_samples(&self, rows: &MeterRows) {
+        self.edit(|book| book.add_samples(rows));
     }
 
-    /// Gives it the registry's time.
-    pub fn tell_time(&self, now: Tick, time: Timestamp) {
-        self.edit(|book| book.tell_time(now, time));
+    /// Whether a higher revision stands for each of these rows.
+    pub fn is_replaced(&self, revision: Revision, rows: &MeterRows) -> bool {
+        let (book, rank) = (lock(&self.book), Some(Rank::Numbered(revision)));
+        !rows.is_empty() && rows.keys().all(|at| book.rank(*at) > rank)
     }
 
-    /// The date of its last row.
-    pub fn newest(&self) -> Option<Timestamp> {
-        let book = lock(&self.book);
-        book.rows
-            .keys()
-            .next_back()
-            .max(book.undated.keys().next_back())
-            .copied()
+    /// Of every row that this copy or the registry has had. A file that is numbered above it replaces any.
+    pub fn highest(&self) -> Revision {
+        lock(&self.book).highest()
     }
 
-    pub fn awaits_time(&self) -> bool {
-        !lock(&self.book).undated.is_empty()
+    /// The other copy may be given documents that this one never sees.
+    pub fn note_apart(&self) {
+        self.edit(Book::note_apart);
     }
 
-    /// For a copy that will never be told the time.
-    pub(super) fn guess_dates(&self) {
-        self.edit(|book| book.date_all(Timestamp::MAX));
+    /// A row is held back while it is in the future. Call this every few seconds.
+    pub fn tell_time(&self, now: Timestamp) {
+        self.edit(|book| book.tell_time(now));
+    }
+
+    pub fn hear(&self, outlet: Outlet) {
+        lock(&self.book).outlet = Some(outlet);
+    }
+
+    /// For the first news of a registry that others may have written to, or that may have gone back.
+    /// It may then lack what it has acknowledged since the fallback that it has.
+    pub fn resume(&self, outlet: Outlet) {
+        self.edit(|book| {
+            book.outlet = Some(outlet);
+            let is_lost = |it| matches!(it, Stage::Sent(under) if under >= outlet.declared);
+            let lost = book.rows.iter().filter(|it| is_lost(it.1.stage));
+            for at in Vec::from_iter(lost.map(|it| *it.0)) {
+                book.set_stage(at, Stage::New);
+            }
+            book.note_apart();
+        });
+    }
+
+    /// Whether the registry has had a later fallback.
+    pub fn is_ahead_of(&self, declared: Timestamp) -> bool {
+        let is_later = |it| matches!(it, Stage::Sent(under) if under > declared);
+        (lock(&self.book).rows.values()).any(|it| is_later(it.stage))
     }
 
     fn edit(&self, edit: impl FnOnce(&mut Book)) {
         let book = &mut *lock(&self.book);
         edit(book);
-        if !book.unsent.is_empty() {
+        let has_unsent = book.unsent.iter().any(|it| !it.is_empty());
+        if has_unsent {
             self.due.send_replace(());
         }
-        let has_news = !book.unsaved.is_empty() && book.unsent.len() + book.undated.len() > 0;
-        if has_news || book.has_unsaved_repeats {
+        if has_unsent && !book.unsaved.is_empty() || book.has_unsaved_repeats {
             self.changed.notify_one();
         }
     }
@@ -140,35 +167,42 @@ impl MeterLog {
         self.due.subscribe()
     }
 
-    /// The oldest readings that the registry lacks.
-    pub fn next_batch(&self, outlet: Outlet) -> Vec<MeterReading> {
+    /// The oldest new figures that the registry lacks, or else the oldest repeats.
+    pub fn next_batch(&self) -> Vec<MeterReading> {
         let book = lock(&self.book);
-        let until = (book.reached).map_or(Timestamp::MAX, |it| it.max(outlet.declared));
-        book.readings(book.unsent.range(..=until).take(BATCH))
+        let due = |dates: &BTreeSet<_>| book.readings(dates.range(..=book.reached()).take(BATCH));
+        (book.unsent.iter().map(due).find(|it| !it.is_empty())).unwrap_or_default()
     }
 
-    /// The same for a declaration. Its own reading goes too, to say when that was accepted.
-    pub fn batch_ending(&self, last: Timestamp) -> Vec<MeterReading> {
-        let book = lock(&self.book);
-        let earlier = book.unsent.range(..last).take(BATCH - 1);
-        book.readings(earlier.chain([&last]))
-    }
-
-    /// The registry has acknowledged a batch.
-    pub fn sent(&self, batch: &[MeterReading], outlet: Outlet) {
+    /// For a declaration: up to `most` earlier readings, and then its own, which gives its rank.
+    pub fn batch_ending(&self, last: Timestamp, most: usize) -> Vec<MeterReading> {
         let book = &mut *lock(&self.book);
-        for MeterReading { at, rank, .. } in batch {
-            if let Some(&row) = book.rows.get(at)
-                && (Some(row.accepted), row.sent_under) == (rank.time(), None)
-            {
-                let sent_under = Some(outlet.declared);
-                book.put(*at, Row { sent_under, ..row });
+        if book.release(last, Stage::New) {
+            book.release_samples_under(vec![last]);
+        }
+        let earlier = book.unsent.iter().flat_map(|it| it.range(..last));
+        book.readings(earlier.take(most.min(BATCH - 1)).chain([&last]))
+    }
+
+    /// The registry has acknowledged a batch, and its fallback is now of this date.
+    pub fn sent(&self, batch: &[MeterReading], declared: Timestamp) {
+        let book = &mut *lock(&self.book);
+        for &MeterReading { at, rank, .. } in batch {
+            let is_due = book.unsent.iter().any(|it| it.contains(&at));
+            if is_due && book.rows[&at].rank == rank {
+                book.set_stage(at, Stage::Sent(declared));
             }
         }
         // By the registry's dates, so that no jump of this machine's clock forgets any.
-        let is_old = |at| outlet.declared.min(outlet.start).duration_since(at) > KEPT;
+        let present = book
+            .outlet
+            .map_or(Timestamp::MIN, |it| it.start.min(declared));
+        let is_old = |at| present.duration_since(at) > KEPT;
         let old = book.rows.iter().take_while(|it| is_old(*it.0));
-        let old = old.filter(|it| it.1.sent_under.is_some_and(is_old));
+        let old = old.filter(|it| match it.1.stage {
+            Stage::Sent(under) => is_old(under),
+            stage => stage == Stage::Void,
+        });
         for at in Vec::from_iter(old.map(|it| *it.0)) {
             book.remove(at);
         }
@@ -176,30 +210,6 @@ impl MeterLog {
         if batch.len() > 1 {
             self.changed.notify_one();
         }
-    }
-
-    /// A registry that has gone back to the fallback of this date may lack what it acknowledged since.
-    pub fn send_again_after(&self, declared: Timestamp) {
-        let book = &mut *lock(&self.book);
-        let lost = book
-            .rows
-            .iter()
-            .filter(|it| it.1.sent_under >= Some(declared));
-        for (at, row) in Vec::from_iter(lost.map(|it| (*it.0, *it.1))) {
-            book.put(
-                at,
-                Row {
-                    sent_under: None,
-                    ..row
-                },
-            );
-            self.changed.notify_one();
-        }
-    }
-
-    /// Whether the registry has had a later fallback.
-    pub fn is_ahead_of(&self, declared: Timestamp) -> bool {
-        (lock(&self.book).rows.values()).any(|it| it.sent_under > Some(declared))
     }
 
     /// Returns once there may be something to save.
@@ -217,7 +227,7 @@ impl MeterLog {
             let saved = match &file {
                 Unsaved::Hour(hour, rows) => {
                     let path = format!("{FOLDER}/{}", hour.as_second());
-                    match rows.0.is_empty() && rows.1.is_empty() {
+                    match rows.is_empty() {
                         true => self.disk.remove(&path),
                         false => FORMAT.save(&*self.disk, &path, rows),
                     }

@@ -99,7 +99,7 @@ impl Station {
                 }
                 let now = self.now();
                 if lock(&pair.updated_at).is_none_or(|it| now.steady > it + 2 * UPDATE_EVERY) {
-                    self.meter_log.note_apart(now.into());
+                    self.meter_log.note_apart();
                 }
                 _ = timeout(TICK, roles.changed()).await;
                 continue;
@@ -110,7 +110,7 @@ impl Station {
                     self.warn(STANDBY, pair.trouble());
                     if pair.lacks_update() {
                         self.post.send(Event::Received(None));
-                        self.meter_log.note_apart(self.now().into());
+                        self.meter_log.note_apart();
                     }
                     sleep(TICK).await;
                 }
