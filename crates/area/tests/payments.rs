@@ -48,7 +48,7 @@ struct World {
     copies: [Copy; 2],
     active: usize,
     stamp: Stamp,
-    /// How many rows have been.
+    /// How many rows have been, besides the marks of whole periods.
     sent: usize,
     now: i64,
     /// How fast each copy's clock is.
@@ -142,7 +142,10 @@ impl World {
                 return;
             };
             self.stamp.counter += 1;
-            self.sent += batch.len();
+            self.sent += batch
+                .iter()
+                .filter(|it| it.at.subsec_nanosecond() != 1)
+                .count();
             let stamp = (copy == self.active).then(|| self.stamp.clone());
             self.apply(match stamp {
                 Some(stamp) if last.at == time(self.now) => {

@@ -3,24 +3,23 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use summary::{Basis, FallbackReason, Part, Schedule, StoredSummary};
 
 use crate::outcome::require;
 use crate::{Cycle, Refusal, Rule, Target, Terms};
 
-/// All that a scheduler may build on. Until log version 8 it had no drifts, and `D` was `()`.
+/// All that a scheduler may build on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Frozen<D = Option<f64>> {
+pub struct Frozen {
     pub cycle: Cycle,
     /// How many times it has been frozen again.
     pub refreezes: u32,
-    #[serde(bound(deserialize = "D: Deserialize<'de> + Default"))]
-    pub areas: BTreeMap<String, FrozenArea<D>>,
+    pub areas: BTreeMap<String, FrozenArea>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FrozenArea<D = Option<f64>> {
+pub struct FrozenArea {
     pub basis: Basis,
     /// The declared base, plus the tie sections that the area feeds.
     pub fallback: [f64; 2],
@@ -28,31 +27,42 @@ pub struct FrozenArea<D = Option<f64>> {
     pub ties: BTreeMap<String, String>,
     pub terms: Terms,
     /// The last [`crate::Metering::drift_mva`] that it had declared when the gate closed.
-    #[serde(default)]
-    pub drift_mva: D,
+    ///
+    /// The binary form is older, and is in saved evidence too. So it leaves this out, and the
+    /// ledger stores [`Frozen::drifts`] beside it.
+    #[serde(
+        default,
+        serialize_with = "write_as_text",
+        deserialize_with = "read_as_text"
+    )]
+    pub drift_mva: Option<f64>,
 }
 
-impl<D> Frozen<D> {
-    pub(crate) fn without_drifts<E: Default>(self) -> Frozen<E> {
-        let areas = self.areas.into_iter().map(|(id, it)| {
-            let area = FrozenArea {
-                basis: it.basis,
-                fallback: it.fallback,
-                ties: it.ties,
-                terms: it.terms,
-                drift_mva: E::default(),
-            };
-            (id, area)
-        });
-        Frozen {
-            cycle: self.cycle,
-            refreezes: self.refreezes,
-            areas: areas.collect(),
-        }
+fn write_as_text<S: Serializer>(value: &Option<f64>, out: S) -> Result<S::Ok, S::Error> {
+    match out.is_human_readable() {
+        true => value.serialize(out),
+        false => out.serialize_unit(),
+    }
+}
+
+fn read_as_text<'de, D: Deserializer<'de>>(from: D) -> Result<Option<f64>, D::Error> {
+    match from.is_human_readable() {
+        true => Deserialize::deserialize(from),
+        false => Deserialize::deserialize(from).map(|()| None),
     }
 }
 
 impl Frozen {
+    /// In order of ID.
+    pub(crate) fn drifts(&self) -> Vec<Option<f64>> {
+        self.areas.values().map(|it| it.drift_mva).collect()
+    }
+
+    pub(crate) fn with_drifts(mut self, drifts: Vec<Option<f64>>) -> Self {
+        (self.areas.values_mut().zip(drifts)).for_each(|(area, it)| area.drift_mva = it);
+        self
+    }
+
     /// Checks that a schedule has every area once, each with its fallback or its frozen version.
     /// Setpoints under a version are left to [`check_setpoints`], which needs the summary.
     pub fn check(&self, schedule: &Schedule) -> Result<(), Refusal> {

@@ -16,7 +16,7 @@ pub enum Record {
     },
     Ended(Ended),
     /// The same as [`Self::Frozen`], where no area has a drift. So an older log leaves the records that it first did.
-    FrozenV7(Frozen<()>),
+    FrozenV7(Frozen),
     Report(Report),
     Event(Event),
     InputsV7 {
@@ -34,8 +34,8 @@ pub enum Record {
         cycle: u64,
         inputs: Inputs,
     },
-    /// The state that a published schedule was judged against.
-    Frozen(Frozen),
+    /// The state that a published schedule was judged against, and each area's drift.
+    Frozen(Frozen, Vec<Option<f64>>),
 }
 
 /// Each kind of record is archived apart, so that a query reads only its own kind.
@@ -54,9 +54,10 @@ pub enum Shelf {
 
 impl From<Frozen> for Record {
     fn from(frozen: Frozen) -> Self {
-        match frozen.areas.values().any(|it| it.drift_mva.is_some()) {
-            true => Self::Frozen(frozen),
-            false => Self::FrozenV7(frozen.without_drifts()),
+        let drifts = frozen.drifts();
+        match drifts.iter().any(Option::is_some) {
+            true => Self::Frozen(frozen, drifts),
+            false => Self::FrozenV7(frozen),
         }
     }
 }
@@ -66,7 +67,7 @@ impl Record {
         match self {
             Self::Version { .. } => Shelf::Versions,
             Self::Ended(_) => Shelf::Ended,
-            Self::Frozen(_) | Self::FrozenV7(_) => Shelf::Frozen,
+            Self::Frozen(..) | Self::FrozenV7(_) => Shelf::Frozen,
             Self::Report(_) => Shelf::Reports,
             Self::Event(_) => Shelf::Events,
             Self::Inputs { .. } | Self::InputsV7 { .. } => Shelf::Inputs,
@@ -82,8 +83,7 @@ impl Record {
         match self {
             Self::Version { version, .. } => version.cycle,
             Self::Ended(ended) => ended.cycle.number,
-            Self::Frozen(frozen) => frozen.cycle.number,
-            Self::FrozenV7(frozen) => frozen.cycle.number,
+            Self::Frozen(frozen, _) | Self::FrozenV7(frozen) => frozen.cycle.number,
             Self::Report(report) => report.cycle,
             Self::Event(event) => event.cycle,
             Self::Inputs { cycle, .. } | Self::InputsV7 { cycle, .. } | Self::Seal(_, cycle) => {
@@ -110,8 +110,8 @@ impl Record {
 
     pub fn into_frozen(self) -> Option<Frozen> {
         match self {
-            Self::Frozen(frozen) => Some(frozen),
-            Self::FrozenV7(frozen) => Some(frozen.without_drifts()),
+            Self::Frozen(frozen, drifts) => Some(frozen.with_drifts(drifts)),
+            Self::FrozenV7(frozen) => Some(frozen),
             _ => None,
         }
     }

@@ -19,7 +19,8 @@ const HEADER: [u8; 2] = [0, 8];
 
 impl Ledger {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, HEADER.to_vec()).expect("a vector accepts any bytes")
+        let drifts = self.frozen.as_ref().map_or(Vec::new(), Frozen::drifts);
+        postcard::to_extend(&(self, drifts), HEADER.to_vec()).expect("a vector accepts any bytes")
     }
 
     /// Also gives the bytes that follow it.
@@ -29,7 +30,11 @@ impl Ledger {
             [0, 5, rest @ ..] => Self::decode_v5(rest),
             [0, 6, rest @ ..] => Self::decode_v6(rest),
             [0, 7, rest @ ..] => Self::decode_v7(rest),
-            [0, 8, rest @ ..] => postcard::take_from_bytes(rest),
+            [0, 8, rest @ ..] => {
+                let ((mut it, drifts), rest) = postcard::take_from_bytes::<(Self, _)>(rest)?;
+                it.frozen = it.frozen.map(|it| it.with_drifts(drifts));
+                Ok((it, rest))
+            }
             [0, ..] => Err(postcard::Error::DeserializeBadEncoding),
             _ => Old::<OldArea, OldTie>::decode(bytes),
         }
@@ -75,7 +80,7 @@ fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> postcard::Result<T> {
 struct Old<A, T> {
     settings: Settings,
     cycle: Option<Cycle>,
-    frozen: Option<Frozen<()>>,
+    frozen: Option<Frozen>,
     last_ended: Option<Ended>,
     areas: BTreeMap<String, A>,
     ties: BTreeMap<String, T>,
@@ -116,7 +121,7 @@ impl<A: Into<Area> + DeserializeOwned, T: Into<Tie> + DeserializeOwned> Old<A, T
         let ledger = Ledger {
             settings: old.settings,
             cycle: old.cycle,
-            frozen: old.frozen.map(Frozen::without_drifts),
+            frozen: old.frozen,
             last_ended: old.last_ended,
             areas: (old.areas.into_iter().map(|(id, it)| (id, it.into()))).collect(),
             ties: (old.ties.into_iter().map(|(id, it)| (id, it.into()))).collect(),
