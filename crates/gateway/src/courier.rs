@@ -40,6 +40,8 @@ pub struct Parcel {
     occasion: Occasion,
     /// Each gauge that went into it, with its count of changes.
     gauges: Vec<(usize, u64)>,
+    /// When its sources last vouched for any of them. An answer does so whatever its tag.
+    true_at: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -187,13 +189,15 @@ impl Courier {
             let mut parcel = Parcel {
                 readings: self.readings(lot, &members, (now, time))?,
                 gauges: members.iter().map(|it| (it.0, it.1.changes)).collect(),
+                true_at: members.iter().map(|it| it.2.true_at).max(),
                 lot,
                 occasion,
             };
-            // The same readings again would only make their file seem newer.
+            // The same readings again would only make their file seem newer, unless a source has confirmed one.
             let is_repeat = round.last.iter().any(|it| {
                 (it.occasion.0, it.occasion.1) == (occasion.0, occasion.1)
                     && (&it.readings, &it.gauges) == (&parcel.readings, &parcel.gauges)
+                    && it.true_at == parcel.true_at
             });
             let is_idle = is_repeat && round.refusal.is_none() && lot == Lot::Charges;
             if let Readings::Meter(rows) = &mut parcel.readings {

@@ -33,7 +33,7 @@ pub struct Reading {
     /// The latest time tag so far. Only tags are compared with tags, since a source's clock may lag.
     tag: Option<Timestamp>,
     /// Its age counts from then.
-    true_at: Timestamp,
+    pub true_at: Timestamp,
     /// When it came, by both clocks.
     came: (Instant, Timestamp),
 }

@@ -1,6 +1,6 @@
 //! All that the gateway knows. It does no I/O and reads no clock.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -9,9 +9,11 @@ use area::telecontrol::{DevicePoint, Masters, Picture};
 use grid::PERIOD;
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
+use summary::Digest;
 use tokio::sync::Notify;
 
 use crate::Config;
+use crate::attendance::Attendance;
 use crate::copies::{Copies, LEASE};
 use crate::courier::{Courier, Parcel};
 use crate::gauge::{Gauge, Rules};
@@ -45,6 +47,7 @@ pub struct Area {
     pub complaint: Option<String>,
     /// The devices whose outputs have a row in the points file, unless no setpoint or output is used.
     commanded: Option<HashSet<String>>,
+    layout: String,
 }
 
 pub struct Hub {
@@ -53,8 +56,7 @@ pub struct Hub {
     pub tags_answers: bool,
     /// The stations to interrogate, since a new copy may have missed a move and wait for every state.
     pub wanted: HashSet<u16>,
-    /// When a master that had started data transfer last sent a frame.
-    pub master_heard_at: Option<Instant>,
+    pub attendance: Attendance,
     image: Image,
     /// Each input's area and gauge, by its station and address.
     inputs: HashMap<(u16, u32), (usize, usize)>,
@@ -111,6 +113,17 @@ fn device_points(points: &[&Point]) -> Vec<DevicePoint> {
     lowest.into_iter().map(point).collect()
 }
 
+/// As [`Masters::layout`].
+fn layout<'a>(config: &Config, points: impl Iterator<Item = &'a Point>) -> String {
+    let rows = BTreeSet::from_iter(points.map(Point::to_string));
+    let text = format!(
+        "{} {}",
+        config.address().port(),
+        Vec::from_iter(rows).join("\n")
+    );
+    Digest::of(text.as_bytes()).to_string()
+}
+
 impl Hub {
     /// `name` tells it from its areas' other gateways.
     pub fn share(
@@ -161,6 +174,7 @@ impl Hub {
                 periods: [None; 2],
                 complaint: None,
                 commanded: commanded.remove(id).filter(|it| it.0).map(|it| it.1),
+                layout: layout(config, all.iter().filter(|it| it.area == *id)),
             });
             numbered.extend(points.into_iter().map(|it| (number, it)));
         }
@@ -169,7 +183,7 @@ impl Hub {
             zone: rules.zone,
             tags_answers: config.tag_answers,
             wanted: HashSet::new(),
-            master_heard_at: None,
+            attendance: Attendance::default(),
             image: Image::new(numbered.into_iter(), time),
             inputs,
         }))))
@@ -185,18 +199,21 @@ impl Hub {
         &mut self.image
     }
 
-    pub fn masters(&self, area: usize, now: Instant) -> Masters {
+    pub fn masters(&mut self, area: usize, now: Instant) -> Masters {
+        let (is_linked, silent_for) = self.attendance.report(now);
         let area = &self.areas[area];
         Masters {
             gateway: area.courier.gateway.clone(),
+            layout: area.layout.clone(),
             has_outputs: area.commanded.is_some(),
-            is_linked: self.image.master_count() > 0 && area.is_relayed,
-            silent_for: (self.master_heard_at).map(|it| now.saturating_duration_since(it)),
+            is_linked: is_linked && area.is_relayed,
+            silent_for,
         }
     }
 
     pub fn dismiss(&mut self, master: u64) {
         self.image.dismiss(master);
+        self.attendance.dismiss(master);
     }
 
     /// Brings the image up to what is known of an area.

@@ -8,6 +8,7 @@
 //! sources -> poller     -> gauge -> courier        -> its active copy
 //! ```
 
+mod attendance;
 mod config;
 mod copies;
 mod courier;
@@ -18,7 +19,6 @@ mod image;
 mod outstation;
 mod points;
 mod poller;
-mod revoked;
 mod setup;
 mod sites;
 mod tasks;

@@ -92,11 +92,13 @@ impl<'a> Report<'a> {
 impl Outstation {
     pub fn new(hub: &Shared, bell: Arc<Notify>, now: Instant) -> Self {
         let mut locked = hub.lock();
+        let number = locked.image(now).admit(bell);
+        locked.attendance.hear(number, now);
         Self {
             hub: hub.clone(),
             zone: locked.zone.clone(),
             zone_of_answers: locked.tags_answers.then(|| locked.zone.clone()),
-            number: locked.image(now).admit(bell),
+            number,
             answers: VecDeque::new(),
             interrogations: VecDeque::new(),
             is_turn_of_changes: false,
@@ -224,7 +226,7 @@ impl Application for Outstation {
     }
 
     fn hear(&mut self, _: bool, now: Instant) {
-        self.hub.lock().master_heard_at = Some(now);
+        self.hub.lock().attendance.hear(self.number, now);
     }
 
     fn give(&mut self, now: Instant) -> Option<Asdu> {

@@ -1,6 +1,6 @@
 //! The controlling station, on one connection to a source.
 
-use std::collections::VecDeque;
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -21,6 +21,11 @@ const LOOK: Duration = Duration::from_millis(500);
 /// A look that is this late shows a pause. What waited meanwhile is read within as long again.
 const PAUSE: Duration = Duration::from_secs(1);
 
+/// Between rounds, whatever prompts it, a station is asked no sooner than this after the last time.
+const LEAST_GAP: Duration = Duration::from_secs(1);
+/// An answer that itself calls for an interrogation doubles the gap, up to this, since the next will too.
+const MOST_GAP: Duration = Duration::from_secs(10);
+
 pub struct Poller<'a> {
     hub: &'a Shared,
     stations: &'a [u16],
@@ -29,7 +34,10 @@ pub struct Poller<'a> {
     next_look: Instant,
     /// When the last pause began and ended, while messages may be from within it.
     pause: Option<[Instant; 2]>,
-    waiting: VecDeque<u16>,
+    /// In their order, each with the time from which it may be asked.
+    waiting: Vec<(u16, Instant)>,
+    /// When each station was last asked, and the gap before the next if its answer calls for one.
+    paces: HashMap<u16, (Instant, Duration)>,
     /// The station that is answering, and until when it is waited for.
     asked: Option<(u16, Instant)>,
     /// How many rounds have begun since the last good value.
@@ -47,7 +55,8 @@ impl<'a> Poller<'a> {
             next_round: now,
             next_look: now,
             pause: None,
-            waiting: VecDeque::new(),
+            waiting: Vec::new(),
+            paces: HashMap::new(),
             asked: None,
             rounds: 0,
             has_spare: false,
@@ -58,14 +67,45 @@ impl<'a> Poller<'a> {
         if now > self.next_look + PAUSE {
             self.pause = Some([self.pause.map_or(self.next_look - LOOK, |it| it[0]), now]);
         } else if self.pause.take_if(|it| now > it[1] + PAUSE).is_some() {
-            self.stations.iter().for_each(|it| self.ask(*it));
+            self.stations.iter().for_each(|it| self.ask(*it, now));
         }
         self.next_look = now + LOOK;
     }
 
-    fn ask(&mut self, station: u16) {
-        if !self.waiting.contains(&station) {
-            self.waiting.push_back(station);
+    fn ask(&mut self, station: u16, now: Instant) {
+        let last = self.paces.get(&station);
+        self.ask_from(station, last.map_or(now, |it| it.0 + LEAST_GAP));
+    }
+
+    /// The same, because of what the station has sent.
+    fn ask_again(&mut self, station: u16, now: Instant) {
+        match self.asked.filter(|it| it.0 == station) {
+            Some(_) => {
+                let (at, gap) = self.paces[&station];
+                self.ask_from(station, at + gap);
+            }
+            None => self.ask(station, now),
+        }
+    }
+
+    fn ask_from(&mut self, station: u16, from: Instant) {
+        match self.waiting.iter_mut().find(|it| it.0 == station) {
+            Some(known) => known.1 = from.min(known.1),
+            None => self.waiting.push((station, from)),
+        }
+    }
+
+    /// An answer that calls for nothing shows that the station is worth asking promptly.
+    fn finish(&mut self, is_over: impl FnOnce(&mut (u16, Instant)) -> bool) {
+        if let Some((station, _)) = self.asked.take_if(is_over) {
+            let is_wanted = self.waiting.iter().any(|it| it.0 == station);
+            self.paces.entry(station).and_modify(|(_, gap)| {
+                *gap = if is_wanted {
+                    MOST_GAP.min(*gap * 2)
+                } else {
+                    LEAST_GAP
+                };
+            });
         }
     }
 }
@@ -84,7 +124,7 @@ impl Application for Poller<'_> {
         }
         let (is_asked, is_negative) = (cause == cause::INTERROGATED, cause & cause::NEGATIVE != 0);
         if kind == kind::INTERROGATION && (is_negative || cause == cause::TERMINATION) {
-            self.asked.take_if(|it| it.0 == station);
+            self.finish(|it| it.0 == station);
         } else if let Some(asked) = self.asked.as_mut().filter(|it| is_asked && it.0 == station) {
             asked.1 = now + SILENCE;
         }
@@ -104,7 +144,7 @@ impl Application for Poller<'_> {
             }
         }
         if must_ask {
-            self.ask(station);
+            self.ask_again(station, now);
         }
         Ok(())
     }
@@ -113,13 +153,16 @@ impl Application for Poller<'_> {
         if now >= self.next_round {
             self.next_round = now + self.every;
             self.rounds = self.rounds.saturating_add(1);
-            self.stations.iter().for_each(|it| self.ask(*it));
+            self.stations.iter().for_each(|it| self.ask_from(*it, now));
         }
         self.look(now);
         let mut hub = self.hub.lock();
-        (self.stations.iter().filter(|it| hub.wanted.remove(it))).for_each(|it| self.ask(*it));
-        self.asked.take_if(|it| now >= it.1);
-        let station = self.waiting.pop_front_if(|_| self.asked.is_none())?;
+        (self.stations.iter().filter(|it| hub.wanted.remove(it))).for_each(|it| self.ask(*it, now));
+        drop(hub);
+        self.finish(|it| now >= it.1);
+        let is_due = |it: &(u16, Instant)| self.asked.is_none() && now >= it.1;
+        let (station, _) = self.waiting.remove(self.waiting.iter().position(is_due)?);
+        self.paces.entry(station).or_insert((now, LEAST_GAP)).0 = now;
         self.asked = Some((station, now + SILENCE));
         let header = Header {
             kind: kind::INTERROGATION,
@@ -139,7 +182,8 @@ impl Application for Poller<'_> {
     }
 
     fn due(&self) -> Option<Instant> {
-        let due = self.asked.map_or(self.next_round, |it| it.1);
+        let next = (self.waiting.iter()).fold(self.next_round, |soonest, it| soonest.min(it.1));
+        let due = self.asked.map_or(next, |it| it.1);
         Some(due.min(self.next_look))
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use crate::Config;
 use crate::hub::Shared;
 use crate::outstation::Outstation;
-use crate::tls::Handshake;
+use crate::tls::{Handshake, Peer, while_trusted};
 use crate::wire::asdu::Asdu;
 use crate::wire::{Application, Link, Side, Stream, converse, tuned};
 
@@ -42,9 +42,10 @@ pub async fn serve(
                 Outstation::new(&hub, bell.clone(), now)
             };
             let attend = async {
-                let stream = admit(socket, &config, tls).await?;
+                let (stream, holder) = admit(socket, &config, tls).await?;
                 let link = Link::new(Side::Controlled, config.link, Instant::now());
-                converse(stream, link, &mut OnceStarted(None, start), &bell).await
+                let station = &mut OnceStarted(None, start);
+                while_trusted(holder, converse(stream, link, station, &bell)).await
             };
             tokio::select! {
                 Err(error) = attend => tracing::warn!(%peer, "a master's connection has ended: {error:#}"),
@@ -58,7 +59,7 @@ async fn admit(
     socket: TcpStream,
     config: &Config,
     tls: Option<Handshake>,
-) -> Result<Box<dyn Stream>> {
+) -> Result<(Box<dyn Stream>, Option<Peer>)> {
     let (masters, peer) = (&config.masters, socket.peer_addr()?.ip().to_canonical());
     ensure!(
         masters.is_empty() || masters.contains(&peer),
@@ -66,13 +67,15 @@ async fn admit(
     );
     let socket = tuned(socket)?;
     let Some(tls) = tls else {
-        return Ok(Box::new(socket));
+        return Ok((Box::new(socket), None));
     };
     let handshake = timeout(
         Duration::from_secs(config.link.t0_s.into()),
         tls.accept(socket),
     );
-    (handshake.await.ok()).context("it didn't finish its handshake within t0")?
+    let (stream, peer) =
+        (handshake.await.ok()).context("it didn't finish its handshake within t0")??;
+    Ok((stream, Some(peer)))
 }
 
 /// Sets up a station only for a peer that starts data transfer, so any other costs next to nothing, and
@@ -86,7 +89,12 @@ impl<F: Fn(Instant) -> Outstation> Application for OnceStarted<F> {
 
     fn hear(&mut self, is_stopped: bool, now: Instant) {
         match is_stopped {
-            true => self.0 = None,
+            // Its STOPDT shows that it was linked until now.
+            true => {
+                if let Some(mut station) = self.0.take() {
+                    station.hear(true, now);
+                }
+            }
             false => self.0.get_or_insert_with(|| self.1(now)).hear(false, now),
         }
     }

@@ -439,3 +439,48 @@ fn a_state_is_asked_for_again_once_the_area_has_first_taken_it() {
     assert!(is_asked(&mut rig, 0));
     assert!(!is_asked(&mut rig, 10));
 }
+
+#[test]
+fn a_steady_charge_goes_again_once_its_source_has_confirmed_it() {
+    let mut rig = Rig::new();
+    rig.now += Duration::from_secs(50);
+    let resting = rig.object(4, Value::Number(1.0), 0, 0);
+    rig.report(resting);
+    assert_eq!(rig.after(0).len(), 1);
+    rig.now += Duration::from_secs(5);
+    rig.answer(resting);
+    assert_eq!(rig.after(10).len(), 1);
+}
+
+/// The tenths of a second in a minute at which station 1 is asked, if the breaker's old event `is_sent`
+/// then. That takes whether it is answering.
+fn interrogations(is_sent: impl Fn(u32, bool) -> bool) -> Vec<u32> {
+    let rig = Rig::new();
+    let mut poller = Poller::new(&rig.hub, &[1], Duration::from_mins(1), rig.now);
+    let message = |text| Asdu::parse(&bytes(text)).unwrap();
+    Vec::from_iter((0..600).filter(|&tenth| {
+        let now = rig.now + Duration::from_millis(100) * tenth;
+        let is_asked = poller.give(now).is_some();
+        if is_sent(tenth, is_asked) {
+            let event = message("1e01 2500 0100 060000 01 0000 00 00 01 01 1b");
+            poller.take(event, now).unwrap();
+        }
+        if is_asked {
+            (poller.take(message("6401 0a00 0100 000000 14"), now)).unwrap();
+        }
+        is_asked
+    }))
+}
+
+#[test]
+fn nothing_that_a_source_sends_floods_it_with_interrogations() {
+    let echoed = interrogations(|_, is_asked| is_asked);
+    assert_eq!(echoed, [0, 10, 30, 70, 150, 250, 350, 450, 550]);
+    assert_eq!(interrogations(|_, _| true).len(), 60);
+}
+
+#[test]
+fn a_doubtful_event_is_followed_up_at_once_though_every_answer_is_doubtful() {
+    let asked = interrogations(|tenth, is_asked| is_asked || tenth == 200);
+    assert!(asked.contains(&201), "{asked:?}");
+}

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 /// A gateway has a new name on each new machine.
-const MOST_GATEWAYS: usize = 8;
+const MOST_GATEWAYS: usize = 16;
 
 /// The gateways that carry outputs. It has none until one has had a master.
 ///
@@ -14,7 +14,7 @@ const MOST_GATEWAYS: usize = 8;
 pub struct Carriers {
     incarnation: u64,
     changes: u64,
-    /// The digests of their names, oldest first.
+    /// The digests of their names and layouts, and of marks for gateways that run beside them. Oldest first.
     gateways: Vec<Digest>,
 }
 

@@ -2,8 +2,12 @@
 //!
 //! That begins once a gateway has had a master, and lasts until it runs without outputs, whatever becomes of this
 //! process. Many gateways only bring readings, to a plant that follows the files.
+//!
+//! A gateway that has moved has another name, and is known by its layout. A second one may have the same layout, so
+//! none that has been seen to run beside a carrier of outputs passes for it.
 
 use std::cmp::Ordering;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use grid::PERIOD;
@@ -15,6 +19,8 @@ use crate::station::telecontrol::Masters;
 
 /// A gateway that hasn't looked for this long has no valid outputs.
 const SILENCE: Duration = Duration::from_secs(3);
+/// A stopped gateway's last look may come this long after its successor's first.
+const OVERLAP: Duration = Duration::from_secs(1);
 /// Each booking may cost a summary, so a gap grows by this much at a time.
 const STRIDE: Duration = Duration::from_mins(1);
 
@@ -23,6 +29,10 @@ pub struct Contact {
     linked_at: Duration,
     /// When a master was last heard, likewise.
     heard_at: Option<Duration>,
+    /// When a gateway with outputs last looked.
+    carried_at: Duration,
+    /// When each gateway first looked that has a carrier's layout, another name and no outputs.
+    lookalikes: HashMap<String, Duration>,
 }
 
 impl State {
@@ -30,23 +40,25 @@ impl State {
         if !self.is_booking() {
             return;
         }
-        let (carriers, writer, now) = (&self.record.carriers, self.record.writer, self.now.steady);
-        let heard_at = masters.silent_for.map(|it| now.saturating_sub(it));
-        match (masters.has_outputs, carriers.has(&masters.gateway)) {
-            (true, true) => {}
-            (true, false) if heard_at.is_some() || !carriers.is_empty() => {
-                self.note(Entry::Carriers(carriers.with(&masters.gateway, writer)));
-            }
+        if !masters.has_outputs {
             // The others may be gone for good. One that has had a master says so again.
-            (false, true) => {
-                let emptied = carriers.emptied(writer);
+            if self.record.carriers.has(&masters.gateway) || self.is_a_moved_carrier(&masters) {
                 if let Some(lost) = self.record.control.filter(|it| it.is_lost) {
                     self.book_loss(lost.settled_until, false);
                 }
-                return self.note(Entry::Carriers(emptied));
+                let emptied = self.record.carriers.emptied(self.record.writer);
+                self.note(Entry::Carriers(emptied));
             }
-            _ => return,
+            return;
         }
+        let now = self.now.steady;
+        let heard_at = masters.silent_for.map(|it| now.saturating_sub(it));
+        if heard_at.is_none() && self.record.carriers.is_empty() {
+            return;
+        }
+        self.add_to_carriers(&masters.gateway);
+        self.add_to_carriers(&masters.layout);
+        self.contact().carried_at = now;
         let Some(heard_at) = heard_at else {
             return;
         };
@@ -58,6 +70,29 @@ impl State {
         if control.is_none_or(|it| masters.is_linked && !it.is_lost && is_later) {
             contact.heard_at = Some(heard_at);
             self.note_control(self.time_at(heard_at), false);
+        }
+    }
+
+    fn is_a_moved_carrier(&mut self, masters: &Masters) -> bool {
+        let (carriers, now) = (&self.record.carriers, self.now.steady);
+        let as_bystander = format!("beside {}", masters.gateway);
+        if !carriers.has(&masters.layout) || carriers.has(&as_bystander) {
+            return false;
+        }
+        let contact = self.contact();
+        let since = *(contact.lookalikes.entry(masters.gateway.clone())).or_insert(now);
+        let carried_at = contact.carried_at;
+        if carried_at > since + OVERLAP {
+            self.add_to_carriers(&as_bystander);
+            return false;
+        }
+        now > carried_at + SILENCE
+    }
+
+    fn add_to_carriers(&mut self, name: &str) {
+        let carriers = &self.record.carriers;
+        if !carriers.has(name) {
+            self.note(Entry::Carriers(carriers.with(name, self.record.writer)));
         }
     }
 
@@ -96,6 +131,8 @@ impl State {
             // Some gateway may have one, and is given time to say so.
             linked_at: self.now.steady,
             heard_at: None,
+            carried_at: self.now.steady,
+            lookalikes: HashMap::new(),
         })
     }
 

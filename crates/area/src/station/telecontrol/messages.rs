@@ -37,6 +37,8 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Masters {
     pub gateway: String,
+    /// A digest of its port and its rows for this area, used or not. It outlasts a move, as its name doesn't.
+    pub layout: String,
     /// Whether it uses any of this area's setpoints or outputs.
     pub has_outputs: bool,
     /// Whether a master gets them: one is connected, and the gateway withholds none.

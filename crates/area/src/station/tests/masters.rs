@@ -17,6 +17,7 @@ impl Plant {
     fn look(&self, gateway: &str, has_outputs: bool, is_linked: bool) {
         self.rig.station.post.send(Event::Masters(Masters {
             gateway: gateway.into(),
+            layout: format!("that of {}", gateway.trim_end_matches(" elsewhere")),
             has_outputs,
             is_linked,
             silent_for: is_linked.then_some(Duration::ZERO),
@@ -88,5 +89,28 @@ async fn a_restart_costs_no_gap_if_the_master_stays_or_the_plant_has_gone_back_t
             }
         }
         assert!(!plant.has_gap_after(1.0));
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_elsewhere_takes_the_plant_back_to_the_files_only_if_it_is_the_carrier_moved() {
+    for (name, ran_beside, is_moved) in [
+        ("g elsewhere", false, true),
+        ("g elsewhere", true, false),
+        ("other", false, false),
+    ] {
+        let mut plant = Plant::under_control().await;
+        for second in 0..10 {
+            if second == 4 {
+                plant.kill_and_restart();
+            }
+            if ran_beside && second < 4 {
+                plant.look("g", true, true);
+            }
+            plant.look(name, false, false);
+            plant.wait(Duration::from_secs(1));
+        }
+        plant.idle_until(9.0);
+        assert_eq!(plant.has_gap_after(2.0), !is_moved, "{name} {ran_beside}");
     }
 }

@@ -6,10 +6,10 @@
 use std::collections::HashSet;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use rustls::CommonState;
+use anyhow::{Context, Result, bail, ensure};
 use rustls::pki_types::CertificateRevocationListDer;
 use rustls::pki_types::pem::PemObject;
+use x509_parser::certificate::X509Certificate;
 use x509_parser::num_bigint::BigUint;
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
 
@@ -70,22 +70,15 @@ impl Revoked {
         Ok(rest)
     }
 
-    pub fn check(&self, connection: &CommonState) -> Result<()> {
-        let chain = connection
-            .peer_certificates()
-            .filter(|_| !self.0.is_empty());
-        for der in chain.unwrap_or_default() {
-            let (_, it) = parse_x509_certificate(der)?;
-            let is_revoked = self
-                .0
-                .contains(&(it.issuer().to_string(), it.serial.clone()));
-            ensure!(
-                !is_revoked,
-                "the certificate of {} is revoked",
-                it.subject()
-            );
+    pub fn lists(&self, it: &X509Certificate) -> bool {
+        (self.0).contains(&(it.issuer().to_string(), it.serial.clone()))
+    }
+
+    pub fn check(&self, chain: &[X509Certificate]) -> Result<()> {
+        match chain.iter().find(|it| self.lists(it)) {
+            Some(it) => bail!("the certificate of {} is revoked", it.subject()),
+            None => Ok(()),
         }
-        Ok(())
     }
 }
 
