@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::prefix::PrefixStore;
 use object_store::{Certificate, ClientOptions, RetryConfig, StaticCredentialProvider};
 use reqwest::Url;
@@ -32,6 +32,12 @@ pub struct Config {
     pub credentials: Option<PathBuf>,
     /// A PEM file of authorities to trust for the endpoint, beside the system's.
     pub authority: Option<PathBuf>,
+    /// For a bucket whose policy takes only writes that ask for it: `AES256`, `aws:kms` or `aws:kms:dsse`.
+    pub encryption: Option<String>,
+    /// The ID of the key for the last two.
+    pub kms_key: Option<String>,
+    /// Whether writes carry a checksum, without which a bucket with Object Lock takes none. The default is true.
+    pub checksum: Option<bool>,
 }
 
 impl Config {
@@ -60,6 +66,30 @@ impl Config {
             *path = std::path::absolute(&path)?;
         }
         Ok(self)
+    }
+
+    /// A client with the headers that a bucket may require of each write.
+    fn write_rules(&self) -> Result<AmazonS3Builder> {
+        let mut client = AmazonS3Builder::new();
+        if self.checksum != Some(false) {
+            client = client.with_checksum_algorithm(Checksum::SHA256);
+        }
+        ensure!(
+            matches!(
+                (self.encryption.as_deref(), &self.kms_key),
+                (None | Some("AES256"), None) | (Some("aws:kms" | "aws:kms:dsse"), _)
+            ),
+            "`encryption` is AES256, aws:kms or aws:kms:dsse, and `kms_key` needs one of the last two"
+        );
+        for (key, value) in [
+            ("aws_server_side_encryption", &self.encryption),
+            ("aws_sse_kms_key_id", &self.kms_key),
+        ] {
+            if let Some(value) = value {
+                client = client.with_config(key.parse()?, value);
+            }
+        }
+        Ok(client)
     }
 
     fn bucket(&self, bucket: &str) -> Result<(String, Place)> {
@@ -92,7 +122,8 @@ impl Config {
         let provider = rustls::crypto::ring::default_provider();
         _ = provider.install_default();
         let endpoint = endpoint.as_str().trim_end_matches('/');
-        let client = AmazonS3Builder::new()
+        let client = self
+            .write_rules()?
             .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
             .with_endpoint(endpoint)
             .with_region(self.region.as_deref().unwrap_or("us-east-1"))

@@ -1,6 +1,8 @@
 //! Real stores. Those on S3 need a server: run them under `.ci/with-s3`.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -70,6 +72,38 @@ fn a_bucket_is_refused_without_keys_of_its_own() {
     }
     let from_windows = "\u{feff}AWS_ACCESS_KEY_ID=\"a\"\r\naws_secret_access_key = b/c=\r\n";
     assert_eq!(with(from_windows), None);
+}
+
+/// The headers of a write to a bucket with these settings.
+async fn headers_of_a_write(settings: &str) -> String {
+    let (top, server) = (
+        TempDir::new().unwrap(),
+        TcpListener::bind("127.0.0.1:0").unwrap(),
+    );
+    let (file, address) = (top.path().join("keys"), server.local_addr().unwrap());
+    fs::write(&file, "aws_access_key_id = a\naws_secret_access_key = b").unwrap();
+    let config =
+        format!("bucket = 'b'\nendpoint = 'http://{address}'\ncredentials = {file:?}\n{settings}");
+    let heard = std::thread::spawn(move || {
+        let mut socket = server.accept().unwrap().0;
+        let lines = BufReader::new(&socket).lines().map(Result::unwrap);
+        let headers = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+        (socket.write_all(b"HTTP/1.1 200 OK\r\netag: 1\r\ncontent-length: 0\r\n\r\n")).unwrap();
+        headers.join("\n")
+    });
+    open(&config).unwrap().put("a", "".into()).await.unwrap();
+    heard.join().unwrap()
+}
+
+#[tokio::test]
+async fn a_write_has_the_headers_that_a_buckets_rules_may_require() {
+    let usual = headers_of_a_write("").await;
+    assert!(usual.contains("\nx-amz-checksum-sha256: 47DEQpj8") && !usual.contains("encryption"));
+    let other = headers_of_a_write("checksum = false\nencryption = 'aws:kms'\nkms_key = 'k'").await;
+    assert!(
+        other.contains("\nx-amz-server-side-encryption: aws:kms") && !other.contains("checksum")
+    );
+    assert!(other.contains("\nx-amz-server-side-encryption-aws-kms-key-id: k"));
 }
 
 #[tokio::test]

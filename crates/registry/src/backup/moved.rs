@@ -9,10 +9,10 @@ use objects::{Config, Store};
 const FILE: &str = "stores";
 const FORMAT: Format = Format {
     name: "stores of history",
-    version: 1,
+    version: 2,
 };
 
-/// It holds the paths of any keys, and not the keys.
+/// It holds the paths of any keys, and not the keys. A replica writes it at each start.
 pub fn note_stores(state: &dyn Disk, stores: &[Config]) -> Result<()> {
     let stores = stores.iter().cloned().map(Config::absolute);
     let stores = stores.collect::<Result<Vec<_>, _>>()?;
