@@ -61,7 +61,7 @@ async function update(own) {
   own.timer = setTimeout(update, own.interval, own);
 }
 
-const isOld = () => visit.updated && !visit.isStill && (visit.error || visit.wasOld || Date.now() - visit.updated > visit.interval + GRACE_MS);
+const isOld = () => visit.updated && (visit.error || visit.wasOld || (!visit.isStill && Date.now() - visit.updated > visit.interval + GRACE_MS));
 
 function showAge() {
   const { updated, error } = visit;

@@ -58,8 +58,9 @@ async function meter({ area: id, metered_at, last_report, results_owed }, memory
   return memory.meter.drawn?.map(image);
 }
 
-function caption(query, { state, fallback, version, scheduled }) {
-  const named = scheduled ? "which its schedule named" : "with no setpoints";
+function caption(query, { state, fallback, version, scheduled, was_used }) {
+  const unscheduled = was_used ? "which that cycle's schedule used. Those setpoints are superseded, and not drawn" : "which no schedule has used";
+  const named = scheduled ? "which its schedule named" : unscheduled;
   const pinned = query.has("version") || query.has("cycle");
   return [
     fallback && `The schedule of cycle ${fallback.cycle} holds it on fallback at ${pair(fallback.exchange)}, as ${fallback.reason}. `,

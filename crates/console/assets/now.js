@@ -8,7 +8,7 @@ export async function now(_, memory) {
   const exchange = (memory.exchange = data.exchange ?? memory.exchange);
   const areas = exchange?.areas ?? [];
   const standing = data.exchange ? [] : (exchange?.alarms ?? []);
-  const side = [alarms([...data.alarms, ...standing]), stragglers(areas), health(data)];
+  const side = [alarms([...data.alarms, ...standing], exchange?.hidden_alarms ?? 0), stragglers(areas), health(data)];
   const nodes = [
     el("h1", {}, exchange ? `Cycle ${exchange.cycle.number}, from ${minute(exchange.cycle.start)} UTC` : "No data yet"),
     exchange ? headline(exchange, data.now) : el("p", {}),
@@ -67,13 +67,14 @@ function operators(areas, identity) {
   return section(`${areas.length} areas, as ${identity} sees them`, el("div", { class: "operators" }, groups.map(group)));
 }
 
-function alarms(all) {
+function alarms(all, hidden) {
   const item = ({ at, area, text }) => [
     at ? `${second(at)} ` : "⚠ ",
     ...(area ? [areaLink(area), ": "] : []),
     text,
   ];
-  return section(all.length ? `Alarms: ${all.length}` : "Alarms", list(all.map(item), "None"));
+  const more = hidden ? el("p", { class: "bad" }, `${hidden} more of the last hour are not listed. Any area's timeline has them.`) : null;
+  return section(all.length ? `Alarms: ${all.length + hidden}` : "Alarms", list(all.map(item), "None"), more);
 }
 
 function stragglers(areas) {

@@ -13,6 +13,8 @@ export function el(tag, attributes, ...children) {
 export class LoggedOut extends Error {}
 // A failure in words that the page may show.
 export class Trouble extends Error {}
+// One that asking again won't mend.
+export class BadRequest extends Trouble {}
 
 export async function read(path, as = "json", patience = 8000) {
   const silent = () => Promise.reject(new Trouble("The console is not answering."));
@@ -23,7 +25,7 @@ export async function read(path, as = "json", patience = 8000) {
   if (response.status === 401) throw new LoggedOut();
   if (response.ok) return response[as]().catch(silent);
   const { error } = await response.json().catch(() => ({}));
-  throw new Trouble(error ?? (response.status < 500 ? "This address names nothing." : "The console is not answering."));
+  throw new (response.status === 400 ? BadRequest : Trouble)(error ?? (response.status < 500 ? "This address names nothing." : "The console is not answering."));
 }
 
 export const explain = (error) => (error instanceof Trouble ? error.message : "The page could not be drawn.");

@@ -92,7 +92,7 @@ const abridged = (rows, all) => (rows.length < all ? el("p", { class: "faint" },
 function studies(security, outages, binding, start) {
   const reactive = "Voltages and Q limits after an outage don't count here. The scheduler checks them later, in reactive.csv, and any alarm is on the overview.";
   return [
-    el("div", { class: "columns" }, worst(outages, security.unsecured, start), limits(binding)),
+    el("div", { class: "columns" }, worst(outages, security, start), limits(binding)),
     ...(security.splitting ? [cutOff(security, start)] : []),
     ...(security.contingencies ? [el("p", { class: "faint" }, reactive)] : []),
   ];
@@ -104,7 +104,7 @@ function cutOff({ splits, splitting }, start) {
   return section("Outages that cut buses off", table(headings, splits.map(row), "This schedule doesn't name them"), abridged(splits, splitting));
 }
 
-function worst(outages, unsecured, start) {
+function worst(outages, { contingencies, unsecured }, start) {
   const row = ({ contingency, trouble, period, unsecured_periods }) => [
     contingency,
     el("span", { class: unsecured_periods ? "bad" : null }, trouble),
@@ -112,7 +112,8 @@ function worst(outages, unsecured, start) {
     `${unsecured_periods}`,
   ];
   const headings = ["Contingency", "At its worst", "When (UTC)", "Periods not secured"];
-  return section("Worst outages", table(headings, outages.map(row), "None that was studied comes near a limit"), abridged(outages, unsecured));
+  const empty = contingencies ? "None that was studied comes near a limit" : "None was studied";
+  return section("Worst outages", table(headings, outages.map(row), empty), abridged(outages, unsecured));
 }
 
 function limits(binding) {

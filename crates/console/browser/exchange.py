@@ -34,7 +34,7 @@ class Exchange:
 
     def run(self, line):
         command = [self.program, *line.split()]
-        return subprocess.run(command, cwd=self.top, check=True, stdout=subprocess.PIPE).stdout
+        return subprocess.check_output(command, cwd=self.top, umask=0o022)
 
     def certify(self, identity, keys, days=365):
         self.run(f"admin request {identity} --keys {keys} --out request")
@@ -97,12 +97,12 @@ class Exchange:
             "scheduler", name, f"scheduler:{name}", f"folder = 'input'\n{clock}{self.registry}"
         )
 
-    def start_console(self, config):
+    def start_console(self, config, name="console", identity="viewer:v"):
         # Its own clock is an hour fast.
         (self.top / "fast").write_text("3600")
         options = {"env": self.clock("fast"), "stdout": subprocess.PIPE, "text": True}
         config = f"listen = '127.0.0.1:0'\n{config}"
-        console = self.start("console", "console", "viewer:v", config, **options)
+        console = self.start("console", name, identity, config, **options)
         self.url = console.stdout.readline().split()[1]
 
 

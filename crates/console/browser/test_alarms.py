@@ -69,8 +69,22 @@ def test_each_violation_is_an_alarm(page):
     expect(page.get_by_text("Proved nearby")).to_be_visible()
 
 
+@pytest.mark.parametrize("width", [1024, 400])
+def test_no_figure_loses_a_digit(page, width):
+    page.set_viewport_size({"width": width, "height": 800})
+    page.locator(".figure", has_text="In force").get_by_role("link").click()
+    expect(page.locator(".figure", has_text="Cost (")).to_contain_text(
+        re.compile(r"\d{3}(,\d{3}){2}")
+    )
+    cut = "all => all.filter(it => it.scrollWidth > it.clientWidth).map(it => it.innerText)"
+    assert page.locator(".figure dd").evaluate_all(cut) == []
+
+
 def test_it_says_that_no_outage_was_studied_and_then_names_the_worst(cluster, page):
     expect(page.get_by_text("No outage was studied")).to_be_visible()
+    page.locator(".figure", has_text="In force").get_by_role("link").click()
+    assert "None was studied" in page.locator("section", has_text="Worst outages").inner_text()
+    page.go_back()
     draft = cluster.top / "draft"
     draft.write_text("contingency,element,row\nnorth-ring,branch,2\n")
     draft.rename(cluster.top / "s1/input/contingencies.csv")
@@ -177,6 +191,27 @@ def test_an_enrolment_without_limits_is_an_alarm(fresh, page):
     cluster.run("admin enrol old --operator op")
     expect(page.get_by_text("its enrolment states no limits")).to_be_visible()
     assert eventually(lambda: cluster.gauge("areas_in_alarm") == 1)
+
+
+def test_only_what_concerns_its_reader_is_an_alarm_and_the_unlisted_are_counted(fresh, page):
+    page = page.context.browser.new_page()
+    for identity in ["operator:op", "operator:rival", "area:a001", "area:b002"]:
+        fresh.certify(identity, identity)
+        fresh.run(f"admin revoke {identity} --ca ca --keep signed --note of-{identity}")
+    for _ in range(12):
+        fresh.run("admin hold a001 --note again")
+    fresh.run("admin delay 1 --seconds 1 --note last")
+    for name, identity, count in [("all", "viewer:all", 4), ("own", "operator:op", 2)]:
+        fresh.start_console(fresh.registry, name, identity)
+        page.goto(fresh.url)
+        expect(page.get_by_text("gate delayed by 1 s")).to_be_visible()
+        notes = page.get_by_text("revoked: of-").all_inner_texts()
+        assert len(notes) == count
+    assert sorted(it.split("of-")[1] for it in notes) == ["area:a001", "operator:op"]
+    assert page.get_by_text("changed nothing").count() == 0
+    for seconds in range(2, 13):
+        fresh.run(f"admin delay 1 --seconds {seconds} --note more")
+    expect(page.get_by_text("4 more of the last hour are not listed")).to_be_visible()
 
 
 def test_a_silent_area_is_an_alarm(twins, page):

@@ -210,6 +210,17 @@ def test_a_paused_area_shows_the_fallback_in_force(cluster, page):
         expect(page.get_by_text("holds it on fallback at")).to_be_visible()
         expect(page.locator("#numbers")).to_contain_text("Setpoint: none")
         # The newest version is that of an earlier schedule, whose setpoints are superseded.
+        cycle, version = re.search(
+            r"version (\d+) .* for cycle (\d+)",
+            caption := page.get_by_text("The charts show").inner_text(),
+        ).group(2, 1)
+        origin, token = cluster.url.split("#token=")
+        parts = page.request.get(
+            f"{origin}api/schedules/{cycle}", headers={"Authorization": f"Bearer {token}"}
+        ).json()["parts"]
+        used = next(it["basis"] for it in parts if it["area"] == "a004").get("summary", {})
+        was_used = used.get("version") == int(version)
+        assert ("that cycle's schedule used" if was_used else "no schedule has used") in caption
         other = page.context.browser.new_page()
         other.goto(cluster.url)
         other.goto(page.url)

@@ -3,6 +3,7 @@
 import csv
 import re
 import shutil
+import signal
 import time
 from datetime import UTC, datetime
 
@@ -66,13 +67,34 @@ def test_an_export_is_the_commands_statement(cluster, page):
     cells = page.get_by_role("row").filter(has_text="a001").get_by_role("cell")
     expect(cells).to_have_text(["op", "a001", "7", "0", "5", "0.00", "0.00"])
     cluster.run(f"statement --from {first} --until {until}")
+    # That adds a line, which the screen doesn't have.
+    cluster.run("admin close 2")
+    cluster.run("admin skip 2 --note later")
     for name in ["statement.csv", "totals.csv"]:
         with page.expect_download() as download:
             page.get_by_role("button", name=f"Export {name}").click()
         assert download.value.path().read_text() == (cluster.top / "statement" / name).read_text()
+        assert (cluster.top / "statement" / name).stat().st_mode & 0o077 == 0
     with open(cluster.top / "statement/statement.csv") as file:
         means = [row["metered_mw"] for row in csv.DictReader(file)]
     assert means == ["0.5", "", "0.25", "", "", "", ""]
+
+
+def test_a_statement_is_called_old_while_the_registry_is_silent_and_then_recovers(cluster, page):
+    first, until = (iso(cluster.began + days * 86400)[:10] for days in (0, 2))
+    page.goto(f"{cluster.url.split('#')[0]}#statements?from={first}&until={until}&zone=UTC")
+    row, warning = page.get_by_role("row").filter(has_text="a001"), page.locator("#trouble")
+    expect(row).to_be_visible()
+    cluster.signal(signal.SIGSTOP, "r1")
+    try:
+        expect(warning).to_contain_text(re.compile("This data is old.*registry is not answering"))
+        page.get_by_role("button", name="Show").click()
+        expect(row).to_be_hidden()
+        expect(page.get_by_role("button", name="Show")).to_be_visible()
+    finally:
+        cluster.signal(signal.SIGCONT, "r1")
+    expect(row).to_be_visible()
+    expect(warning).to_be_hidden()
 
 
 def test_an_old_event_leaves_the_alarms(cluster, page):

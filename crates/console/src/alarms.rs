@@ -120,14 +120,18 @@ fn is_verifying(status: &AreaStatus, last: Option<&Ended>, now: Timestamp) -> bo
     })
 }
 
+/// The newest few, and how many more there are.
 pub fn of_events<'a>(
     events: impl Iterator<Item = &'a Event>,
     now: Timestamp,
-) -> impl Iterator<Item = Alarm> {
-    let fresh = events.filter(move |it| now.duration_since(it.at) < EVENTS_STAY);
-    fresh.take(EVENTS_SHOWN).map(|event| Alarm {
+) -> (Vec<Alarm>, usize) {
+    let mut fresh = events
+        .filter(|it| now.duration_since(it.at) < EVENTS_STAY)
+        .fuse();
+    let shown = fresh.by_ref().take(EVENTS_SHOWN).map(|event| Alarm {
         at: Some(event.at),
         area: event.area.clone(),
         text: event.detail.clone(),
-    })
+    });
+    (shown.collect(), fresh.count())
 }

@@ -51,6 +51,15 @@ pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selec
         (None, None) if asked.cycle.is_some() => None,
         (None, None) => versions.last().cloned(),
     };
+    // An earlier schedule may have used it. Its setpoints are superseded, so they are not drawn.
+    let was_used = match &version {
+        Some(it) if it.cycle != cycle => {
+            let own = self::part(client, id, it.cycle).await?;
+            own.and_then(|part| part.basis.version()) == Some(it.number)
+        }
+        Some(it) => named == Some(it.number),
+        None => false,
+    };
     let fallback = part.as_ref().and_then(|part| {
         let reason = part.basis.reason()?.to_string();
         Some(json!({"cycle": cycle, "reason": reason, "exchange": part.setpoints[0]}))
@@ -61,7 +70,8 @@ pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selec
         "status": view.status,
         "troubles": view.status.troubles().collect::<Vec<_>>(),
         "state": now::area(&view.status, &view.cycle, view.last_ended.as_ref(), in_force.as_deref(), time),
-        "scheduled": named.is_some() && named == version.as_ref().map(|it| it.number),
+        "scheduled": was_used && version.as_ref().is_some_and(|it| it.cycle == cycle),
+        "was_used": was_used,
         "version": version,
         "fallback": fallback,
         "versions": versions,

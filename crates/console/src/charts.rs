@@ -7,12 +7,10 @@ use axum::Json;
 use axum::extract::{Query, State};
 use plot::Chart;
 use protocol::Error;
-use protocol::calls::Ping;
 use serde::Deserialize;
 use serde_json::json;
 use summary::{Basis, Digest, Summary};
 
-use crate::now::PING_LIMIT;
 use crate::{Answer, Console, area};
 
 const CACHED: usize = 8;
@@ -61,16 +59,7 @@ async fn drawn(console: &Console, key @ (digest, scheduled): Key) -> Result<Arc<
     let recent = || console.charts.0.lock().expect("no holder panics");
     let known = (recent().iter().find(|(known, _)| *known == key)).map(|it| it.1.clone());
     if let Some(drawn) = known {
-        // What a revoked console has kept is no longer its to show.
-        return match console
-            .client
-            .giving_up_after(PING_LIMIT)
-            .call(Ping {})
-            .await
-        {
-            Err(denied @ Error::Denied(_)) => Err(denied),
-            _ => Ok(drawn),
-        };
+        return console.check_not_revoked().await.map(|()| drawn);
     }
     let summary = console.summary(digest).await?;
     let mut setpoints = Vec::new();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::{Event, EventKind};
+use ledger::{AreaStatus, Event, EventKind};
 use protocol::{Client, Error, Span};
 
 const CYCLES_KEPT: u64 = 64;
@@ -10,7 +10,8 @@ const CYCLES_KEPT: u64 = 64;
 const CYCLES_A_LOOK: u64 = 4;
 
 /// Upkeep that needs nobody, and would push out what does. Old logs fix each event's kind.
-const ROUTINE: [&str; 3] = [
+const ROUTINE: [&str; 4] = [
+    "an order changed nothing",
     " delivered version ",
     " is in the stores",
     " renewed until ",
@@ -45,9 +46,22 @@ impl Notable {
         Ok(())
     }
 
-    pub fn newest_first(&self) -> impl Iterator<Item = &Event> {
-        self.ended.values().flatten().chain(&self.open).rev()
+    /// Those that concern the `reader`. Of revocations, an operator's are only its own and its `areas`'.
+    pub fn newest_first(&self, reader: &str, areas: &[AreaStatus]) -> impl Iterator<Item = &Event> {
+        let concerns = move |event: &&Event| {
+            let mut areas = areas.iter().map(|it| format!("area:{}", it.area));
+            event.kind != EventKind::Revoked
+                || !reader.starts_with("operator:")
+                || revokes(event, reader)
+                || areas.any(|it| revokes(event, &it))
+        };
+        (self.ended.values().flatten().chain(&self.open).rev()).filter(concerns)
     }
+}
+
+/// Every revocation by `admin revoke` or a sale has one event that begins so.
+fn revokes(event: &Event, identity: &str) -> bool {
+    (event.detail).starts_with(&format!("every certificate of {identity} from before "))
 }
 
 async fn read(client: &Client, first: u64, last: u64) -> Result<Vec<Event>, Error> {

@@ -62,6 +62,7 @@ struct Console {
     in_force: in_force::Cache,
     charts: charts::Cache,
     now: now::Cache,
+    statements: statements::Shown,
 }
 
 /// Serves in the background, and returns the address to open, with the login token in it.
@@ -78,6 +79,7 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
         in_force: Default::default(),
         charts: Default::default(),
         now: Default::default(),
+        statements: Default::default(),
     };
     tokio::spawn(console.client.clone().keep_in_touch());
     if let Some(address) = config.metrics {
@@ -89,6 +91,7 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
         .route("/api/area/charts", get(charts::show))
         .route("/api/area/meter", get(statements::meter))
         .route("/api/statement", get(statements::show))
+        .route("/api/statement/{id}/{file}", get(statements::export))
         .route("/api/schedules", get(schedules::list))
         .route("/api/schedules/{cycle}", get(schedules::show))
         .route("/api/schedules/{cycle}/csv", get(schedules::export))
@@ -184,6 +187,15 @@ impl IntoResponse for Failure {
 type Answer<T = axum::Json<serde_json::Value>> = Result<T, Failure>;
 
 impl Console {
+    /// What a revoked console has kept is no longer its to show.
+    async fn check_not_revoked(&self) -> Result<(), protocol::Error> {
+        let client = self.client.giving_up_after(now::PING_LIMIT);
+        match client.call(protocol::calls::Ping {}).await {
+            Err(denied @ protocol::Error::Denied(_)) => Err(denied),
+            _ => Ok(()),
+        }
+    }
+
     async fn summary(&self, digest: summary::Digest) -> Result<summary::Summary, protocol::Error> {
         let payloads = self.client.fetch(&[digest]).await?;
         summary::Summary::decode(&payloads[0]).map_err(protocol::Error::invalid)

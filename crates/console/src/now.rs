@@ -111,7 +111,9 @@ async fn look(console: &Arc<Console>, looks: &mut Looks) -> Value {
         let mut own = Vec::from_iter(alarms::of_gate(cycle, gate, now));
         own.extend(alarms::of_schedule(&overview, in_force));
         own.extend(alarms::of_areas(console, &overview, now));
-        own.extend(alarms::of_events(events.newest_first(), now));
+        let events = events.newest_first(&console.identity, &overview.areas);
+        let (shown, hidden) = alarms::of_events(events, now);
+        own.extend(shown);
         alarms.extend(own.iter().cloned());
         let last = overview.last_ended.as_ref();
         let areas = overview
@@ -126,6 +128,7 @@ async fn look(console: &Arc<Console>, looks: &mut Looks) -> Value {
             "areas": areas.collect::<Vec<_>>(),
             // The page keeps these up while the registry is silent.
             "alarms": own,
+            "hidden_alarms": hidden,
         })
     });
     json!({

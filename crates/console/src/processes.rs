@@ -14,7 +14,7 @@ fn answers(survey: &Survey) -> impl Iterator<Item = &Health> {
     survey.0.iter().filter_map(|(_, it)| it.as_ref().ok())
 }
 
-/// An earlier release names no voters.
+/// One that has yet to read its log names no voters.
 fn votes(health: &Health) -> bool {
     health.voters.is_empty() || health.voters.contains(&health.id)
 }

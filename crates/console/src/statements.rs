@@ -1,10 +1,12 @@
 //! Statements, and an area's meter against its setpoints.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{Query, State};
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -13,7 +15,7 @@ use protocol::calls::ReadStatement;
 use serde::Deserialize;
 use serde_json::json;
 use statement::Times;
-use summary::PERIOD;
+use summary::{Digest, PERIOD};
 
 use crate::{Answer, Console, Failure};
 
@@ -21,6 +23,8 @@ use crate::{Answer, Console, Failure};
 const MOST_LINES: i64 = 1_500_000;
 /// Long enough to wait for a viewer's allowance of calls.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// The most that is kept of statements before the newest.
+const KEPT_BYTES: usize = 256 << 20;
 const PERIODS_DRAWN: i32 = 96;
 
 #[derive(Deserialize)]
@@ -28,12 +32,11 @@ pub struct Selection {
     from: String,
     until: String,
     zone: String,
-    file: Option<File>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum File {
+pub enum File {
     Statement,
     Totals,
 }
@@ -43,14 +46,38 @@ pub struct Area {
     id: String,
 }
 
-/// The totals, or one of the two files.
+/// The two files of each statement that was shown lately, newest first. A gate or a late reading changes what
+/// the registry would say, and an export must have the figures on the screen.
+#[derive(Default)]
+pub struct Shown(Mutex<VecDeque<(Digest, [Bytes; 2])>>);
+
+impl Shown {
+    fn keep(&self, files: [Bytes; 2]) -> Digest {
+        let id = Digest::of(&files[0]);
+        let (mut all, mut bytes) = (self.0.lock().expect("no holder panics"), 0);
+        all.retain(|(other, [lines, totals])| {
+            bytes += lines.len() + totals.len();
+            *other != id && bytes <= KEPT_BYTES
+        });
+        all.push_front((id, files));
+        id
+    }
+
+    fn get(&self, id: Digest, file: File) -> Option<Bytes> {
+        let all = self.0.lock().expect("no holder panics");
+        Some(all.iter().find(|it| it.0 == id)?.1[file as usize].clone())
+    }
+}
+
+fn refuse(error: String) -> Answer<Response> {
+    Ok((StatusCode::BAD_REQUEST, Json(json!({"error": error}))).into_response())
+}
+
+/// The totals, and the ID by which to export the files.
 pub async fn show(
     State(console): State<Arc<Console>>,
     Query(asked): Query<Selection>,
 ) -> Answer<Response> {
-    let refuse = |error: String| {
-        Ok((StatusCode::BAD_REQUEST, Json(json!({"error": error}))).into_response())
-    };
     let times = match Times::parse(&asked.from, &asked.until, &asked.zone) {
         Ok(times) => times,
         Err(error) => return refuse(format!("{error}.")),
@@ -68,27 +95,33 @@ pub async fn show(
             "That is over {MOST_LINES} lines. Take a shorter span, or run flexgate statement."
         ));
     }
-    let (client, mut csv) = (console.client.giving_up_after(PATIENCE), Vec::new());
-    let written = match asked.file {
-        Some(File::Statement) => statement::write(&client, &times, None, &mut csv).await,
-        _ => statement::write(&client, &times, None, std::io::sink()).await,
-    };
+    let (client, [mut lines, mut sums]) =
+        (console.client.giving_up_after(PATIENCE), [vec![], vec![]]);
+    let written = statement::write(&client, &times, None, &mut lines).await;
     let (totals, covered) = written.map_err(failure)?;
-    match asked.file {
-        Some(File::Statement) => {}
-        Some(File::Totals) => totals.write(&mut csv).map_err(Error::invalid)?,
-        None => {
-            let rows = totals.rows().into_iter().map(|(operator, area, it)| {
-                let counts = [it.periods, it.passed, it.missing];
-                json!({"operator": operator, "area": area, "counts": counts, "payments": it.payments()})
-            });
-            let ends = [covered.start, covered.end].map(|it| times.show(it));
-            let remark = times.remark(&covered);
-            let shown = json!({"covered": ends, "remark": remark, "rows": Vec::from_iter(rows)});
-            return Ok(Json(shown).into_response());
-        }
+    totals.write(&mut sums).map_err(Error::invalid)?;
+    let rows = totals.rows().into_iter().map(|(operator, area, it)| {
+        let counts = [it.periods, it.passed, it.missing];
+        json!({"operator": operator, "area": area, "counts": counts, "payments": it.payments()})
+    });
+    let shown = json!({
+        "id": console.statements.keep([lines, sums].map(Bytes::from)),
+        "covered": ([covered.start, covered.end].map(|it| times.show(it))),
+        "remark": times.remark(&covered),
+        "rows": Vec::from_iter(rows),
+    });
+    Ok(Json(shown).into_response())
+}
+
+pub async fn export(
+    State(console): State<Arc<Console>>,
+    Path((id, file)): Path<(Digest, File)>,
+) -> Answer<Response> {
+    console.check_not_revoked().await?;
+    match console.statements.get(id, file) {
+        Some(csv) => Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response()),
+        None => refuse("The console no longer has these figures. Press Show first.".into()),
     }
-    Ok(([(CONTENT_TYPE, "text/csv; charset=utf-8")], csv).into_response())
 }
 
 /// A chart each for P and Q, or none before the first cycle has ended.
