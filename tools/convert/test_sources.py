@@ -169,6 +169,15 @@ def test_version_35_keeps_its_breakers_and_distributed_generation():
     Path("grid.raw").write_text(f"0,100,35,0,1,50 /\n\n\n{body}Q\n")
     case = convert("grid.raw")
     assert (case["bus"][1, 2], case["branch"][0, [5, 10]].tolist()) == (40, [500, 1])
+    Path("grid.raw").write_text(f"0,100,35,0,1,50 /\n\n\n{body}2,'2',1,1,1,50,5\nQ\n")
+    with pytest.raises(SystemExit, match="line 32 is a record after"):
+        convert("grid.raw")
+
+
+def test_remarks_may_follow_a_raw_files_end():
+    text = raw(BUSES, [(20, 100, 10)], [(10, 100, 900)], [LINE])
+    Path("grid.raw").write_text(f"{text}\n0 / END\nSaved by the planning desk\n\x1a")
+    assert len(convert("grid.raw")["bus"]) == 2
 
 
 @pytest.mark.parametrize(
@@ -178,6 +187,8 @@ def test_version_35_keeps_its_breakers_and_distributed_generation():
         (lambda it: it[: it.index("10,20")], "cut short, in its branch data"),
         (lambda it: it.replace("0 /\nQ", "20,'1',1\n0 /\nQ"), "induction machine"),
         (lambda it: it.replace(",900,0,", ",900,-9999,"), "states no p_min_mw"),
+        (lambda it: it.replace("\nQ", "\n20,'2',1,1,1,50,5\nQ"), r"line \d+ is a record after"),
+        (lambda it: it + "\n20,'2',1,1,1,50,5", r"line \d+ is a record after"),
         (lambda it: "", "states no RAW version"),
     ],
 )

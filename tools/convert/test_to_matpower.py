@@ -32,7 +32,8 @@ def test_a_grid_is_refused_by_name_and_scheduled_once_converted(tmp_path, name, 
     assert form in run(FLEXGATE, *GENERATE, "--transmission", name, status=1)
 
     convert = [sys.executable, HERE / "to_matpower.py", name, "transmission.m"]
-    assert "Fill in" in run(*convert, status=1)
+    [refusal] = run(*convert, status=1).splitlines()
+    assert "Fill in" in refusal
     assert "true limit" in run(*convert, status=1)
     costs = tmp_path / "costs.csv"
     costs.write_text(costs.read_text().replace("-9999,9999", "0,300"))

@@ -1,5 +1,10 @@
 """Builds the scheduler's case from another program's grid."""
 
+import logging
+
+# Or importing PowSyBl would print a notice about its optional parts, which nothing here uses.
+logging.getLogger("powsybl").addHandler(logging.NullHandler())
+
 
 class Refusal(Exception):
     """The grid can't be converted truly. The message names the cause."""

@@ -44,7 +44,7 @@ def load(path: Path) -> Source:
         mended.write_text(records.text(), "utf-8")
         option = {"psse.import.ignore-node-breaker-topology": "true"}
         source = Source(pypowsybl.network.load(mended, option))
-        if len(records.sections["substation"]) > 1:
+        if records.sections["substation"]:
             _check_substations(source, Source(pypowsybl.network.load(mended)))
     _check_imported(records, source)
     _read_limits(records, source)

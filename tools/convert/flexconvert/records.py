@@ -8,6 +8,8 @@ from . import Refusal
 
 VERSIONS = (32, 33, 35)
 TOKEN = re.compile(r"""'[^']*'|"[^"]*"|/.*|,|[^\s,/]+""")
+# A bus's number, or a name.
+RECORD_START = re.compile(r"""-?0*[1-9]\d*|['"].*""")
 SECTIONS = (
     "system-wide*,bus,load,fixed shunt,generator,branch,switching device*,transformer,area,"
     "two-terminal DC line,VSC DC line,impedance correction,multi-terminal DC line,"
@@ -89,6 +91,16 @@ class Records:
         self._left = [it for it in reversed(lines[3:]) if it.cells]
         for section in self.names(SECTIONS):
             self._read(section)
+        self._check_rest()
+
+    def _check_rest(self) -> None:
+        """Remarks and further ends of sections may follow, but nothing would read a record."""
+        for line in reversed(self._left):
+            if len(line.cells) > 1 and RECORD_START.fullmatch(line.cells[0]):
+                raise Refusal(
+                    f"line {line.place} is a record after the end of its data. "
+                    "Move it into its section, or delete it"
+                )
 
     def names(self, listed: str) -> list[str]:
         return [it.rstrip("*") for it in listed.split(",") if self.version == 35 or "*" not in it]
@@ -100,10 +112,15 @@ class Records:
         # Earlier versions end sooner, with or without a Q.
         if not self._left and section in ("GNE device", "induction machine", "substation"):
             return
+        open_lists = 0
         while (first := self._take(section)).cells[0].upper() != "Q":
-            # A substation's own lists end in 0 too.
-            if first.cells[0] == "0" and (section != "substation" or not self._left):
-                return
+            if first.cells[0] == "0":
+                if not open_lists:
+                    return
+                open_lists -= 1
+            elif section == "substation":
+                # Its nodes, switches and terminals each end in 0 too.
+                open_lists = open_lists or 3
             layouts = FIELDS.get(section, [""])
             first.names = self.names(layouts[0])
             if section == "transformer" and not first.number("K"):
@@ -115,7 +132,7 @@ class Records:
                 record.append(self._take(section))
                 record[-1].names = self.names(layout)
             self.sections[section].append(record)
-        self._left = [first]
+        self._left.append(first)
 
     def _take(self, section: str) -> Line:
         if not self._left:
@@ -127,6 +144,5 @@ class Records:
         for section in self.names(SECTIONS):
             records = [] if section == "system-wide" else self.sections[section]
             lines += [",".join(it.cells) for record in records for it in record]
-            if section != "substation" or not records:
-                lines.append("0 /")
+            lines.append("0 /")
         return "\n".join([*lines, "Q\n"])

@@ -1,5 +1,10 @@
 """A grid as PowSyBl reads it, with what its file states and the importer leaves out."""
 
+import os
+import sys
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -9,6 +14,21 @@ from .case import Range
 
 # A row of one of PowSyBl's tables.
 Row = dict[str, Any]
+
+
+@contextmanager
+def _without_java_warnings() -> Iterator[None]:
+    """Java warns its own developers as PowSyBl loads its solver, and no option stops that."""
+    usual = os.dup(2)
+    with tempfile.TemporaryFile("w+", errors="replace") as caught:
+        os.dup2(caught.fileno(), 2)
+        try:
+            yield
+        finally:
+            os.dup2(usual, 2)
+            os.close(usual)
+            caught.seek(0)
+            sys.stderr.writelines(it for it in caught if it.strip() and it[:9] != "WARNING: ")
 
 
 @dataclass
@@ -43,6 +63,7 @@ class Source:
             hvdc_ac_emulation=False,
             provider_parameters={"slackDistributionFailureBehavior": "LEAVE_ON_SLACK_BUS"},
         )
-        results = flow.run_ac(self.network, options)
+        with _without_java_warnings():
+            results = flow.run_ac(self.network, options)
         solved = [it for it in results if it.status == flow.ComponentStatus.CONVERGED]
         return {slack.id for it in solved for slack in it.slack_bus_results}
