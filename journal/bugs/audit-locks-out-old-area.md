@@ -8,3 +8,4 @@ State: fixed. Rank 2.
 - **Fix:** Commands never renew.
 - **Cost:** A person's certificate ends when `sign` said.
 - **Test:** The tester's script, which failed on `7cef2689`.
+- **Since 0.6.0:** The script is gone, since it ran 0.3.0 beside this program or after it. The fix stays.

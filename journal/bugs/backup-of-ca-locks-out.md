@@ -1,9 +1,11 @@
 # backup-of-ca-locks-out
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model tester. It came with the fix of [rotation-or-sale-misses-certificate](rotation-or-sale-misses-certificate.md).
 - **How it showed:** The authority's folder was restored from before an area's last rotation. At the next one, `sign` and `accept` succeeded, and the area was then denied.
 - **Cause:** That folder lacks the rotation's note, so its certificates [look like earlier ones from a fast clock](../renewal.md#certificates-that-are-dated-ahead). `sign` and `accept` work without the registry, so neither can tell.
-- **Fix:** None was tried. The denial must stay, since the bug that it ended was worse. A client could keep its old key until the registry has taken the new one.
-- **Test:** `tests/bugs/cluster/backup-of-ca-locks-out.py`, an expected failure.
+- **Fix:** `accept` keeps the key that it replaces as a spare. A call that is denied as revoked is made again with each spare, and one that is served goes back into use. The refused key becomes a spare in turn, so a false denial loses nothing. `revoke --keep` names the cause and the remedy.
+- **Rejected:** to have `accept` ask the registry, which may be out of reach just then. Also to use the spare only in memory: it would never be renewed.
+- **Cost:** Old keys stay in `keys` until they have expired and another is installed. A caller that is really revoked makes one more handshake for each. The Python client doesn't fall back.
+- **Test:** `a_certificate_from_a_folder_that_missed_a_revocation_locks_no_one_out`, and `tests/bugs/cluster/backup-of-ca-locks-out.py`, which fails on 0.5.0.

@@ -8,3 +8,4 @@ State: fixed. Rank 2.
 - **Fix:** The steps keep the live lists, and give both schedulers the inputs in force.
 - **Cost:** None.
 - **Test:** `tests/bugs/deliveries/going-back-drops-outages.py`.
+- **Since 0.6.0:** Going back to 0.4.0 or earlier is not offered, so those steps and that test are gone.

@@ -8,3 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** The steps write the status's `points` into the lists. The program that misses them is 0.4.0, so only the steps can change.
 - **Cost:** One more step.
 - **Test:** `tests/bugs/gateway/going-back.py`, which fails with `--without-step`.
+- **Since 0.6.0:** Going back to 0.4.0 or earlier is not offered, so those steps and that test are gone.

@@ -1,6 +1,6 @@
 # going-back-lets-replica-sign-admin
 
-State: open, and no fix is possible. Rank 1.
+State: ended. Rank 1.
 
 - **Found by:** a model tester, on `7cef2689`.
 - **How it showed:** After going back to 0.3.0, a revoked replica's key made an administrator.
@@ -17,3 +17,5 @@ State: open, and no fix is possible. Rank 1.
   | The chain that the caller shows | The intermediate is public: every renewed client shows it. Deleting `renewer.pem` takes it from no one |
   | The log's revocations, by the last certificate's serial number and name | The signer chooses both, so no list covers them. And going back restores a backup that 0.3.0 wrote |
   | The key in `ca.pem` | It signed the intermediate. Another key is a new authority, which the changelog's steps already ask for |
+
+- **Since 0.6.0:** Going back to 0.3.0 is not offered, which ends this. The script is gone.

@@ -8,3 +8,4 @@ State: fixed. Rank 2.
 - **Fix:** The steps remove it, as those of a restore do.
 - **Cost:** None.
 - **Test:** `tests/bugs/gateway/going-back.py --pair`, which fails with `--without-step`.
+- **Since 0.6.0:** Going back to 0.4.0 or earlier is not offered, so those steps and that test are gone.

@@ -8,3 +8,4 @@ State: fixed. Rank 2.
 - **Fix:** The steps deliver the files again once it runs.
 - **Cost:** One more step.
 - **Test:** `tests/bugs/deliveries/going-back-to-0-4-drops-outage.py`, which fails with `--without-step`.
+- **Since 0.6.0:** Going back to 0.4.0 or earlier is not offered, so those steps and that test are gone.

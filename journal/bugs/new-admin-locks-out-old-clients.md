@@ -8,3 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** That certificate has the PEM label `X509 CERTIFICATE`, in the answer and on disk. OpenSSL reads it, and 0.4.0 doesn't, so it renews no one, after going back too. A signer of the old kind was rejected: 0.3.0 would let it make an administrator.
 - **Cost:** Renewals wait for the replicas' upgrade, with half a certificate's life in hand. If 0.4.0 runs the `accept`, they wait for the next rotation.
 - **Test:** `tests/bugs/cluster/new-admin-locks-out-old-clients.py`, which fails on `215113ca`. The tester's waited for 0.4.0 to renew. This one takes a refusal too, and then demands the renewals after the upgrade.
+- **Since 0.6.0:** Programs of 0.4.0 are not served, so the fix and its tests are gone.

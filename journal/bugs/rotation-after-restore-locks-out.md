@@ -1,6 +1,6 @@
 # rotation-after-restore-locks-out
 
-State: open. Rank 2.
+State: an upgrade step. Rank 2.
 
 - **Found by:** a model tester, on `bf7c8391`.
 - **How it showed:** An area and a scheduler renewed under 0.4.0, after a backup. After the upgrade and a restore both were served, until the replicas were rotated.
@@ -12,3 +12,4 @@ State: open. Rank 2.
 - **Why the scheduler's case has no fix:** In one run it renews under 0.4.0, and the restore loses the record. In another, a thief with a replica's key signs the same certificate for a key of its own.
   The log, the certificate and every call are the same in both, since the first key is gone. The rotation's revocation must shut the thief out, and so shuts out both.
   To record a tolerated renewal only after a real restore was weighed: it narrows the thief's chance to 30 days, but still lets a revoked key's work last.
+- **Since 0.6.0:** Only a renewal by 0.4.0 can come to this, so the changelog's steps for that release say what to do. The script runs only with `--area`.

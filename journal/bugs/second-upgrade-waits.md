@@ -8,3 +8,4 @@ State: fixed. Rank 3.
 - **Fix:** A landmark is passed over if every voter's log is an earlier release's, and those voters are most of its members. The cluster goes on in a later era. If most members were replaced meanwhile, the file must still be deleted, as the manual says: see [the limits](../limits.md).
 - **Cost:** None.
 - **Test:** `an_upgrade_that_was_taken_back_leaves_no_landmark_to_wait_for` in `crates/registry/src/rule/tests.rs`, seen to fail without the fix. Also `tests/bugs/serving/second-upgrade-waits.py`, which is skipped without `OLD_FLEXGATE`.
+- **Since 0.6.0:** The script is gone, since it ran 0.3.0 beside this program or after it. The fix stays.

@@ -8,3 +8,4 @@ State: fixed. Rank 2.
 - **Fix:** That of [renewal-cuts-off-old-gateway](renewal-cuts-off-old-gateway.md).
 - **Cost:** The same.
 - **Test:** That bug's Rust test, and `tests/bugs/cluster/standby-restart-lets-renewal-end-link.py`, which fails on `c7389557`.
+- **Since 0.6.0:** Programs of 0.4.0 are not served, so the fix and its tests are gone.

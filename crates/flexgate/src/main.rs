@@ -2,6 +2,7 @@
 
 mod commands;
 mod config;
+mod privacy;
 mod proving;
 mod saved;
 

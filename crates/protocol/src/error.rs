@@ -52,11 +52,6 @@ impl Error {
         Self::invalid(UNKNOWN_CALL)
     }
 
-    /// Whether the replica is of a release that lacks the call.
-    pub fn is_unknown_call(&self) -> bool {
-        matches!(self, Self::Invalid(text) if text.ends_with(UNKNOWN_CALL))
-    }
-
     pub fn invalid(cause: impl ToString) -> Self {
         Self::Invalid(cause.to_string())
     }

@@ -4,7 +4,6 @@ After the backup, `t` reports that the hydro plant has gone to `u`. That file is
 a switch of its other tie. --control: the second file repeats the first's row.
 --disks: two disks are lost, in place of the restore, and the areas keep their `state` and restart.
 --read-only: `t` can't write in its input folder. With --emptied too, the second file has no row.
---going-back: 0.4.0 runs until the backup, and again after it, by the changelog's steps.
 """
 
 import os
@@ -15,11 +14,10 @@ from signal import SIGTERM
 from sys import argv
 
 from harness import CONTROL, FLEXGATE, TOP, Stuck, iso, main, processes
-from harness.last_release import last_release
 from harness.tied import Tied
 
 IS_READ_ONLY, NOBODY = "--read-only" in argv, 65534
-GOES_BACK, HEAD = "--going-back" in argv, "time,tie,feeder\n"
+HEAD = "time,tie,feeder\n"
 
 
 class Apart(Tied):
@@ -37,30 +35,6 @@ def close_folder():
         subprocess.run(["chown", "-R", str(user), TOP / folder], check=True)
 
 
-def upgrade(x):
-    x.stop_all(SIGTERM)
-    for area in x.areas:
-        shutil.copytree(x.state(area), TOP / area / "old", copy_function=copy_unless_socket)
-    processes.FLEXGATE = FLEXGATE
-    x.start_registry()
-    restart_areas(x)
-
-
-def copy_unless_socket(source, target):
-    if os.path.isfile(source):
-        shutil.copy2(source, target)
-
-
-def go_back(x):
-    processes.FLEXGATE = last_release()
-    x.restore_all()
-    for area in x.areas:
-        (TOP / area / "old").rename(x.state(area))
-        files = (TOP / area / "input").glob("ties*.csv")
-        if lines := [line for it in files for line in it.read_text().splitlines(True)[1:]]:
-            x.deliver(area, "ties.csv", HEAD + "".join(lines))
-
-
 def restart_areas(x):
     x.start_areas(*x.areas)
     x.expect("the areas", lambda: all(x.view(it).status.incarnation > 1 for it in x.areas))
@@ -69,16 +43,12 @@ def restart_areas(x):
 
 
 def check():
-    if GOES_BACK:
-        processes.FLEXGATE = last_release()
     x = Apart(has_shed=True)
     if IS_READ_ONLY:
         close_folder()
     x.start_areas(*x.areas)
     x.wait_for_summaries()
     x.flexgate("admin", "back-up", x.state(x.leader()), "backup")
-    if GOES_BACK:
-        upgrade(x)
     if "--disks" in argv:
         x.stop(3)
     lines = ""
@@ -98,9 +68,7 @@ def check():
         else:
             x.expect("its receipt", lambda: not (TOP / "t/input/ties.csv").exists())
 
-    if GOES_BACK:
-        go_back(x)
-    elif "--disks" in argv:
+    if "--disks" in argv:
         x.stop_all(SIGTERM)
         for n in 1, 2:
             x.wipe(n)

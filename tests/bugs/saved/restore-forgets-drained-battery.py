@@ -2,37 +2,24 @@
 
 Period 2 drains the battery, after its last reading. The registry is then restored by the manual's steps,
 from a backup that has no result of this area's. --control: the backup has one.
---back: the changelog's steps for going back to 0.4.0, from a backup that has a result. They have the charge read again.
 """
 
 import signal
-import subprocess
 import time
-from sys import argv
 
-from harness import CONTROL, FLEXGATE, TOP, main, processes, unix
-from harness.last_release import last_release
+from harness import CONTROL, TOP, main, unix
 from harness.one_area import Site
 from harness.overdraft import judge_overdraft
 from harness.plant import battery
 
-BACK = "--back" in argv
-
 
 def check():
-    first = processes.FLEXGATE = last_release() if BACK else FLEXGATE
     x = Site([battery("a", 2, 2, 0.4)], load={0: 1.99, 1: 1.99, 2: 3.3, 3: 1.9})
     back_up = lambda: x.flexgate("admin", "back-up", x.state(x.leader()), "backup")
     back_up()
     x.pass_gate(0)
-    if CONTROL or BACK:
+    if CONTROL:
         back_up()
-    if BACK:
-        x.stop_all(signal.SIGTERM)
-        subprocess.run(["cp", "-a", x.state("area"), TOP / "old"], check=True)
-        processes.FLEXGATE = FLEXGATE
-        x.start(*x.members, "scheduler", "area")
-        x.expect("the area", lambda: x.view("t").status.incarnation > 1)
     for period in range(3):
         x.go_to(period, 0)
         x.read()  # After the last, the next would come 30 minutes later, which max_age allows.
@@ -40,15 +27,11 @@ def check():
     x.go_to(3, 2)
 
     x.stop_all(signal.SIGTERM)
-    processes.FLEXGATE = first
     for who in *x.members, "area":
         x.wipe(who)
     for n in x.members:
         x.flexgate("admin", "restore", "backup", x.state(n))
-    if BACK:
-        (TOP / "old").rename(x.state("area"))
-    else:
-        (TOP / "area/archive").rename(TOP / "moved")
+    (TOP / "area/archive").rename(TOP / "moved")
     x.start(*x.members, "scheduler")
     x.leader()
     x.point_admin(x.members)
@@ -57,7 +40,7 @@ def check():
     time.sleep(11)
     x.load[4] = 3.2
     x.forecast()
-    x.read() if BACK else x.read_meter()
+    x.read_meter()
     return judge_overdraft(x, 4)
 
 

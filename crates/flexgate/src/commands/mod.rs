@@ -93,6 +93,14 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, log_json: bool) -> anyhow::Result<()> {
+        if let Self::Statement(_)
+        | Self::Inputs(_)
+        | Self::Study(_)
+        | Self::Audit(_)
+        | Self::Retrieve(_) = self
+        {
+            crate::privacy::write_for_owner();
+        }
         match self {
             Self::Import(args) => import::run(args),
             Self::Validate(args) => validate::run(args),

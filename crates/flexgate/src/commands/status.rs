@@ -171,7 +171,7 @@ fn describe(health: &Health) -> String {
     if health.serving && wanted > 0 {
         line += &format!(", and lacks {wanted} payloads");
     }
-    // An earlier release names no voters.
+    // One that has yet to read its log names no voters.
     if !health.voters.is_empty() && !health.voters.contains(&health.id) {
         line += ", but doesn't vote until `admin add-replica` succeeds";
     }

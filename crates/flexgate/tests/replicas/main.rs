@@ -1,6 +1,7 @@
 //! Replica processes on real disks: what a wiped one may do, and whom a revoked one may serve.
 
 mod members;
+mod privacy;
 mod renewal;
 
 use std::fs;
@@ -337,6 +338,39 @@ async fn keeping_a_certificate_that_its_date_revoked_revokes_no_other() {
     eve.overview().await.unwrap();
 }
 
+#[tokio::test]
+async fn a_certificate_from_a_folder_that_missed_a_revocation_locks_no_one_out() {
+    let cluster = Cluster::formed().await;
+    let (eve, notes) = (
+        cluster.client("admin:eve"),
+        cluster.folder.path().join("authority/revoked"),
+    );
+    let keys = Credentials(cluster.folder.path().join("admin:eve"));
+    let (first, end_rotation) = (keys.holder().unwrap(), || {
+        cluster.revoke("admin:eve --keep admin:eve/identity.pem")
+    });
+    assert_eq!(end_rotation(), "");
+    fs::remove_dir_all(notes).unwrap();
+    (0..2).for_each(|_| drop(cluster.keys("admin:eve")));
+    assert!(end_rotation().contains("didn't know of the last revocation"));
+    eve.overview().await.unwrap();
+    assert_eq!(keys.holder().unwrap(), first);
+
+    assert_eq!(end_rotation(), "");
+    let next = cluster.keys("admin:eve").holder().unwrap();
+    assert_eq!(end_rotation(), "");
+    eve.overview().await.unwrap();
+    assert_eq!(keys.holder().unwrap(), next);
+    assert_eq!(cluster.revoke("admin:eve"), "");
+    assert!(
+        eve.overview()
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("revoked")
+    );
+}
+
 /// The registry finds that order invalid before it looks at the certificate to keep.
 #[tokio::test]
 async fn a_clock_that_is_far_ahead_of_the_registrys_revokes_nothing_in_a_rotation() {
@@ -353,7 +387,6 @@ async fn a_clock_that_is_far_ahead_of_the_registrys_revokes_nothing_in_a_rotatio
     eve.overview().await.unwrap();
 }
 
-/// Replicas of an earlier release refuse the order that covers the rest.
 #[tokio::test]
 async fn a_revoked_area_is_on_fallback_before_its_unrecorded_certificates_are_revoked() {
     let cluster = Cluster::formed().await;

@@ -1,8 +1,8 @@
 //! Certificates that replicas renew, and what revokes those.
 
-use protocol::calls::{Call, Message, Renew};
+use protocol::calls::Renew;
 use protocol::pki::{self, Successor};
-use protocol::{Caller, Error, Transport};
+use protocol::{Caller, Error};
 
 use super::*;
 
@@ -122,21 +122,4 @@ async fn an_operator_with_no_area_renews_and_is_denied_only_for_having_none() {
     }
     let denial = client.overview().await.unwrap_err().to_string();
     assert!(denial.contains("not enrolled"), "{denial}");
-}
-
-#[tokio::test]
-async fn an_area_of_0_4_gets_no_renewal_that_its_gateway_or_absent_standby_would_refuse() {
-    let cluster = Cluster::formed().await;
-    cluster.enrol_a().await;
-    // In its last minute it would get one.
-    let keys = cluster.half_spent("area:a", Duration::from_secs(150)).await;
-    let grpc = protocol::Grpc::new(&keys, LIMIT).unwrap();
-    let request = include_str!("request-of-0.4.csr").into();
-    let call = grpc.call(
-        &cluster.members[0].address,
-        Renew::METHOD,
-        Renew { request }.encode(),
-    );
-    let refusal = call.await.unwrap_err().to_string();
-    assert!(refusal.contains("upgrade"), "{refusal}");
 }

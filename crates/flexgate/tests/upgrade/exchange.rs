@@ -358,6 +358,7 @@ pub fn restore_all(stored: &Stored) {
 #[rstest]
 #[case(THIRD, "backup/backup-1.log")]
 #[case(FOURTH, "backup/backup-v6-1.log")]
+#[case(FIFTH, "backup/backup-v7-1.log")]
 #[tokio::test]
 async fn a_backup_with_two_old_logs_restores_and_takes_a_later_one(
     #[case] release: Release,
@@ -366,10 +367,8 @@ async fn a_backup_with_two_old_logs_restores_and_takes_a_later_one(
     let stored = Stored::unpack(release);
     restore_all(&stored);
     let mut exchange = carry_on(stored).await;
-    let way_back = || fs::read(exchange.stored.path(old_log)).unwrap();
-    let before = way_back();
     (exchange.stored).succeed("admin back-up registry-1/state backup --after-restore");
-    assert!(way_back() == before);
+    assert!(!exchange.stored.path(old_log).exists());
     exchange.stop();
     restore_all(&exchange.stored);
     exchange.run_replicas();
@@ -383,7 +382,6 @@ async fn an_old_backup_restores_and_takes_a_later_one(#[values(FIRST, SECOND)] r
     let stored = Stored::unpack(release);
     let later_old_log = fs::read(stored.path("registry-1/state/raft.log")).unwrap();
     restore_all(&stored);
-    let old_log = fs::read(stored.path("backup/raft.log")).unwrap();
     let mut too_soon = stored.command("admin back-up backup copy");
     let refusal = String::from_utf8(too_soon.output().unwrap().stderr).unwrap();
     assert!(refusal.contains("an earlier release wrote it"), "{refusal}");
@@ -391,8 +389,7 @@ async fn an_old_backup_restores_and_takes_a_later_one(#[values(FIRST, SECOND)] r
     let exchange = carry_on(stored).await;
     let stored = &exchange.stored;
     stored.succeed("admin back-up registry-1/state backup --after-restore");
-    let way_back = fs::read(stored.path("backup/raft.log")).unwrap();
-    assert!(way_back == old_log);
+    assert!(!stored.path("backup/raft.log").exists());
 
     // The upgrade is abandoned, and the old release backs up here again.
     let is_old = |said: String| said.contains("as far as entry 208,");

@@ -360,15 +360,6 @@ fn a_count_since_1970_is_a_time_in_any_unit() {
 }
 
 #[test]
-fn an_imported_file_is_one_that_the_release_before_refuses() {
-    let net = simbench().0.to_string();
-    let (files, _) = plain().area("town.json", net.as_bytes()).unwrap();
-    // That release would ignore `p_max_mw`, if none of its own columns were missing.
-    let devices = String::from_utf8(files.devices.unwrap().to_vec()).unwrap();
-    assert!(devices.contains("p_max_mw") && !devices.contains("limit_profile"));
-}
-
-#[test]
 fn hours_may_be_rounded() {
     let options = Import {
         step_minutes: 5,

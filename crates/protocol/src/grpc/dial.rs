@@ -120,7 +120,41 @@ impl<C: Carrier> Dialler<C> {
         request: Bytes,
     ) -> Result<(Bytes, Arc<Caller>), Error> {
         let tls = self.tls.current();
-        let line = self.line(address, tls.clone());
+        let call = |line| self.call_on(line, seen.clone(), address, method, request.clone());
+        let cause = match call(self.line(address, tls.clone())).await {
+            Err(Error::Denied(cause)) => cause,
+            reply => return reply,
+        };
+        if cause.ends_with(" is revoked") {
+            for (file, spare) in self.tls.spares() {
+                match call(self.dial(address, &spare)).await {
+                    Ok(reply) => {
+                        if Arc::ptr_eq(&tls, &self.tls.current()) {
+                            self.tls.take_up(&file);
+                        }
+                        return Ok(reply);
+                    }
+                    Err(Error::Denied(_)) => {}
+                    // It was not turned away, and the call may have taken effect.
+                    Err(other) => return Err(other),
+                }
+            }
+        }
+        match Arc::ptr_eq(&tls, &self.tls.current()) {
+            true => Err(Error::Denied(cause)),
+            // A poll can outlast its certificate, which is revoked after a rotation.
+            false => Err(Error::Unavailable(cause)),
+        }
+    }
+
+    async fn call_on(
+        &self,
+        line: Dialling<C>,
+        seen: Expected,
+        address: &str,
+        method: &'static str,
+        request: Bytes,
+    ) -> Result<(Bytes, Arc<Caller>), Error> {
         let Line {
             carrier, holder, ..
         } = line.await.map_err(Error::Unavailable)?;
@@ -132,13 +166,7 @@ impl<C: Carrier> Dialler<C> {
         trusted().map_err(Error::Unavailable)?;
         let reply = carrier.call(seen, method, request).await;
         trusted().map_err(Error::Unknown)?;
-        reply.map(|it| (it, holder)).map_err(|error| match error {
-            // A poll can outlast its certificate, which is revoked after a rotation.
-            Error::Denied(cause) if !Arc::ptr_eq(&tls, &self.tls.current()) => {
-                Error::Unavailable(cause)
-            }
-            error => error,
-        })
+        reply.map(|it| (it, holder))
     }
 
     fn line(&self, address: &str, tls: Arc<ClientConfig>) -> Dialling<C> {
@@ -155,18 +183,23 @@ impl<C: Carrier> Dialler<C> {
         if let Some(link) = links.get(address).filter(usable) {
             return link.line.clone();
         }
-        let mut dated = ClientConfig::clone(&tls);
+        let line = self.dial(address, &tls);
+        let link = Link {
+            tls,
+            line: line.clone(),
+        };
+        links.insert(address.to_owned(), link);
+        line
+    }
+
+    fn dial(&self, address: &str, tls: &ClientConfig) -> Dialling<C> {
+        let mut dated = tls.clone();
         dated.time_provider = self.dates.clone();
         // It runs as a task, so that a caller who gives up doesn't waste the handshake.
         let names = self.names.clone();
         let line = dial(address.to_owned(), names, Arc::new(dated), self.silence);
         let line = line.boxed().shared();
         tokio::spawn(line.clone());
-        let link = Link {
-            tls,
-            line: line.clone(),
-        };
-        links.insert(address.to_owned(), link);
         line
     }
 }

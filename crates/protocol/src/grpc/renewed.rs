@@ -99,9 +99,6 @@ fn a_program_that_knows_nothing_of_renewals_takes_none() -> anyhow::Result<()> {
     let (held, successor) = (viewer.holder()?, pki::Successor::new(&viewer)?);
     let (answer, _) = pki::renew(&replica, &held, &successor.request, held.expires)?;
     successor.install(&answer)?;
-    let old = rcgen::CertificateParams::default().serialize_request(&rcgen::KeyPair::generate()?)?;
-    assert!(!pki::can_asker_verify(&old.pem()?, &answer)?);
-    assert!(pki::can_asker_verify(&successor.request, &answer)?);
 
     let keys = super::tls::Reloading::new(&viewer, Ok)?.current();
     let (own, signers) = (&keys.chain[0], &keys.chain[1..]);

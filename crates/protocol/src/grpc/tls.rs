@@ -1,7 +1,7 @@
 //! TLS settings that follow an identity's files as they are replaced.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
@@ -59,6 +59,26 @@ impl<T> Reloading<T> {
             }
         }
         loaded.settings.clone()
+    }
+
+    /// The settings of each key that a rotation has replaced, with its file.
+    pub fn spares(&self) -> Vec<(PathBuf, Arc<T>)> {
+        let load = |file: PathBuf| {
+            // Its handshakes would fail for ever, which a caller takes for an outage.
+            (pki::read_certificate(&file).ok()).filter(|it| it.expires > jiff::Timestamp::now())?;
+            let settings = Keys::read(&self.credentials, &file).and_then(self.build);
+            Some((file, Arc::new(settings.ok()?)))
+        };
+        let files = pki::spares::list(&self.credentials);
+        files.into_iter().filter_map(load).collect()
+    }
+
+    pub fn take_up(&self, spare: &Path) {
+        if let Err(error) = pki::spares::take_up(&self.credentials, spare) {
+            tracing::error!(
+                "its certificate is refused, and the earlier key can't replace it: {error:#}"
+            );
+        }
     }
 }
 

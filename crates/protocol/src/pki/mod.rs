@@ -6,6 +6,7 @@
 mod endorsement;
 mod renewal;
 mod revocation;
+pub(crate) mod spares;
 
 use std::fs;
 use std::io::Write;
@@ -27,7 +28,7 @@ use x509_parser::prelude::{FromDer, X509Certificate, X509CertificationRequest};
 pub use endorsement::Endorser;
 pub(crate) use endorsement::endorser_of;
 pub(crate) use renewal::PURPOSE_DER;
-pub use renewal::{NOT_DUE, Renewal, Successor, can_asker_verify, renew};
+pub use renewal::{NOT_DUE, Renewal, Successor, renew};
 pub use revocation::read_notice;
 
 use crate::{Caller, Credentials, Identity, Role};
@@ -181,8 +182,6 @@ pub fn request(credentials: &Credentials, identity: &Identity) -> Result<String>
 fn request_for(identity: &Identity, key: &KeyPair) -> Result<String> {
     let mut params = subject(identity, DEFAULT_LIFE)?;
     params.serial_number = None;
-    // It sets the request apart from one of 0.4.0.
-    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
     Ok(params.serialize_request(key)?.pem()?)
 }
 
@@ -276,7 +275,7 @@ fn check_trusts(credentials: &Credentials, authority: &str) -> Result<()> {
     Ok(())
 }
 
-/// A folder takes only its own identity's next certificate, since the key in it is then lost.
+/// A folder takes only its own identity's next certificate, since the key in it then goes out of use.
 fn check_replaces(credentials: &Credentials, identity: &Identity, authority: &str) -> Result<()> {
     if credentials.authority().exists() {
         check_trusts(credentials, authority)?;
@@ -296,6 +295,7 @@ fn install(to: &Credentials, key: &KeyPair, answer: &str) -> Result<()> {
     let parts = answer.split_inclusive(END).map(str::trim);
     let mut parts = parts.filter(|it| it.contains("-----END"));
     let own = parts.next().context("it holds no certificate")?;
+    spares::keep_present(to)?;
     for (path, part) in [to.authority(), renewal::renewer_path(to)]
         .iter()
         .zip(parts)

@@ -10,12 +10,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateSigningRequestParams, DnType,
-    ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PublicKeyData,
 };
 use serde::Serialize;
 use summary::Digest;
-use x509_parser::prelude::{FromDer, X509Certificate};
+use x509_parser::prelude::X509Certificate;
 use x509_parser::x509::X509Name;
 
 use super::endorsement::{Endorser, carry_over, endorse};
@@ -33,8 +33,7 @@ const ORIGIN: [u64; 4] = [2, 5, 4, 46];
 const PURPOSE: [u64; 3] = [2, 25, 6_129_483_170_592_837_461];
 pub(crate) const PURPOSE_DER: &[u8] = &[105, 213, 136, 147, 142, 253, 255, 175, 158, 85];
 
-/// The end of a PEM label, and of its older synonym, which 0.4.0 doesn't read. A replica's second
-/// certificate is kept under that, since 0.4.0 would sign renewals with it that it can't verify.
+/// The end of a PEM label, and of its older synonym, under which 0.5.0 saved a replica's second certificate.
 const LABEL: &str = " CERTIFICATE-----";
 const OLDER_LABEL: &str = " X509 CERTIFICATE-----";
 
@@ -171,8 +170,7 @@ impl Authority {
         let mut params = naming_origin(replica, replica.expires + DEFAULT_LIFE)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let signed = params.signed_by(key, &self.issuer)?;
-        Ok(signed.pem().replace(LABEL, OLDER_LABEL))
+        Ok(params.signed_by(key, &self.issuer)?.pem())
     }
 }
 
@@ -220,16 +218,6 @@ pub fn renew(
         );
     }
     Ok((signed.pem() + &renewer, holder))
-}
-
-/// Whether the program that made a request can verify the answer, as an area's other copy must.
-/// 0.4.0 takes only a signer that it certified itself.
-pub fn can_asker_verify(request: &str, answer: &str) -> Result<bool> {
-    let asked = CertificateSigningRequestParams::from_pem(request)?.params;
-    let signer = decode(blocks(answer).last().context("it has no signer")?)?;
-    let (_, signer) = X509Certificate::from_der(&signer)?;
-    let is_old_signer = (signer.extended_key_usage()?).is_some_and(|it| it.value.client_auth);
-    Ok(is_old_signer || !asked.extended_key_usages.is_empty())
 }
 
 /// A new key. It is written only with its certificate, so a crash leaves the old pair.

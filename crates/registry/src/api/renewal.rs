@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
-use ledger::{Certify, Command, Descendant, Ledger, Renewed};
+use ledger::{Certify, Command, Descendant, Renewed};
 use protocol::calls::{Certified, Method, Renew};
 use protocol::pki::{self, Renewal};
 use protocol::{Caller, Error, Role};
@@ -14,7 +14,7 @@ use crate::holders::GONE_AFTER;
 
 /// A certificate that is dated less far ahead is soon within reach of a revocation by date.
 const EARLY: SignedDuration = SignedDuration::from_secs(10);
-/// The least time before its end at which a renewal that was put off is given. Clients ask every 25 s.
+/// The least time before its end at which lost lines are ended to make room for a renewal. Clients ask every 25 s.
 const LAST_CALL: SignedDuration = SignedDuration::from_mins(1);
 /// A running area, scheduler or console calls ten times as often.
 const LEAST_SILENCE: Duration = Duration::from_secs(20);
@@ -43,17 +43,9 @@ impl Visit<'_> {
         if !caller.is_due_for_renewal(now) && replaces.is_none_or(is_recorded) {
             return Err(Error::invalid(pki::NOT_DUE));
         }
-        let asked = request.clone();
         let sign = tokio::task::spawn_blocking(move || pki::renew(&keys, &caller, &request, now));
         let signed = sign.await.map_err(Error::invalid)?;
         let (certificates, holder) = signed.map_err(|it| Error::Invalid(format!("{it:#}")))?;
-        if self.may_lose_a_link(now)
-            && !pki::can_asker_verify(&asked, &certificates).map_err(Error::invalid)?
-        {
-            return Err(Error::invalid(
-                "upgrade both copies of this area, or its only one, first: a renewal would end any link to a standby or gateway",
-            ));
-        }
         let renewal = holder.renewal.as_ref().expect("a replica signed it");
         if !replaces.is_none_or(is_recorded) && !self.is_endorsed(renewal) {
             return Err(self.caller.denial_as_unrecorded());
@@ -179,16 +171,6 @@ impl Visit<'_> {
         }
         self.replica.catch_up().await?;
         self.check_certificate()
-    }
-
-    /// The registry knows of no gateway, nor of a standby that is down, so any area may have a link.
-    /// In its last hundredth, a certificate's end is the greater harm.
-    fn may_lose_a_link(self, now: Timestamp) -> bool {
-        let own = &self.caller.identity;
-        let left = self.caller.expires.duration_since(now);
-        let can_wait = left > LAST_CALL && left.unsigned_abs() > self.caller.life() / 100;
-        let has_standby = |it: &Ledger| it.view(&own.name).is_some_and(|it| it.status.has_standby);
-        own.role == Role::Area && (can_wait || self.replica.peek(has_standby))
     }
 
     fn describe(self, holder: &Caller, renewal: &Renewal) -> Result<Descendant, Error> {

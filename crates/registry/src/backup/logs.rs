@@ -1,8 +1,8 @@
 //! The logs in a backup, and which of them counts.
 //!
-//! It has two copies of the log, under names of their own, so a log that an earlier release put
-//! there still takes that release back. If that release then backs up here again, its history has
-//! replaced the one in the copies, however far that reached.
+//! It has two copies of the log, under names that give its version. Releases up to 0.5.0 left each
+//! other's logs in place, so a folder may have several. If an earlier one backed up there again, its
+//! history has replaced the later one's, however far that reached.
 
 use std::cmp::max_by_key;
 
@@ -21,7 +21,7 @@ const OWN: Names = Names(LOG_FORMAT.version);
 const FIRST_WITH_COPIES: u32 = 5;
 /// Begins the name of a log that was set aside.
 const ASIDE: &str = "overwritten-";
-/// Where the earlier releases' log ended when the copies were written.
+/// Where the earlier releases' log ended when the copies were written. Any that goes further is a later backup.
 const OUTDONE: Format = Format {
     name: "outdone log",
     version: 1,
@@ -38,13 +38,6 @@ pub fn every_log() -> impl Iterator<Item = String> {
 
 fn every_copy() -> impl Iterator<Item = String> {
     (FIRST_WITH_COPIES..=OWN.0).flat_map(|it| Names(it).copies())
-}
-
-/// The logs of earlier releases, and those that were set aside.
-pub fn other_logs(disk: &dyn Disk) -> Result<Vec<String>> {
-    let mut names = disk.list("")?;
-    names.retain(|it| it.ends_with(".log") && !OWN.copies().contains(it));
-    Ok(names)
 }
 
 /// Whether the folder has copies of a log. Any `raft.log` there is then out of date.
@@ -66,18 +59,33 @@ fn earlier_log(disk: &dyn Disk) -> Result<Image> {
 
 /// Makes this the backup's log.
 pub fn save_log(disk: &dyn Disk, image: &Image) -> Result<()> {
-    if let Some(earlier) = earlier_log(disk)?.last() {
-        if OWN.is_resumed(disk, Some(earlier)) {
-            (OWN.copies().iter()).try_for_each(|log| disk.remove(log))?;
-        }
-        // Damage shortens a log, and a repair must not pass for a new backup.
-        let furthest = OWN.outdone(disk).unwrap_or(earlier).max(earlier);
-        OUTDONE.save(disk, &OWN.file("outdone"), &furthest)?;
+    if OWN.is_resumed(disk, earlier_log(disk)?.last()) {
+        (OWN.copies().iter()).try_for_each(|log| disk.remove(log))?;
+        OWN.remove_notes(disk)?;
     }
     for log in &OWN.copies() {
         image.clone().save_as(disk, log)?;
     }
     Ok(())
+}
+
+/// Sets aside the logs of earlier releases, which then go as any other does. The backup must have its own.
+pub fn retire_earlier_logs(disk: &dyn Disk) -> Result<()> {
+    let retire = |log: &str| match name_aside(&Image::load_from(disk, log)?) {
+        Some(name) => anyhow::Ok(disk.rename(log, &name)?),
+        None => Ok(disk.remove(log)?),
+    };
+    // A history that an earlier release has replaced must go before that release's log.
+    for names in (FIRST_WITH_COPIES..OWN.0).rev().map(Names) {
+        names.copies().iter().try_for_each(|log| retire(log))?;
+        names.remove_notes(disk)?;
+    }
+    retire(LOG_FILE)?;
+    let start = Position {
+        written_under: Default::default(),
+        index: 0,
+    };
+    Ok(OUTDONE.save(disk, &OWN.file("outdone"), &start)?)
 }
 
 /// Keeps a log that may have what the cluster and its stores lack. Its payloads stay in the packs.
@@ -96,8 +104,8 @@ pub fn name_aside(image: &Image) -> Option<String> {
 }
 
 pub fn logs_aside(disk: &dyn Disk) -> Result<Vec<String>> {
-    let mut names = other_logs(disk)?;
-    names.retain(|it| it.starts_with(ASIDE));
+    let mut names = disk.list("")?;
+    names.retain(|it| it.starts_with(ASIDE) && it.ends_with(".log"));
     Ok(names)
 }
 
@@ -114,8 +122,8 @@ pub fn sure_until(disk: &dyn Disk, image: &Image) -> Option<Position> {
     }
 }
 
-/// Holds the best log against the notes that each backup leaves. An earlier release's log stays
-/// for going back, and may be months old, so it never stands in for a lost one unasked.
+/// Holds the best log against the notes that each backup leaves. An earlier release's log
+/// may be months old, so it never stands in for a lost one unasked.
 pub fn check_is_last(disk: &dyn Disk, best: &Image) -> Result<()> {
     for names in (FIRST_WITH_COPIES..=OWN.0).map(Names) {
         let is_newer = best.old_version.is_some_and(|it| it < names.0);
@@ -139,6 +147,11 @@ pub fn check_is_last(disk: &dyn Disk, best: &Image) -> Result<()> {
 impl Names {
     fn sure(&self, disk: &dyn Disk) -> Option<(Option<Position>, Option<Position>)> {
         SURE.load(disk, &self.file("sure")).ok().flatten()
+    }
+
+    fn remove_notes(&self, disk: &dyn Disk) -> std::io::Result<()> {
+        disk.remove(&self.file("sure"))?;
+        disk.remove(&self.file("outdone"))
     }
 
     fn file(&self, stem: &str) -> String {

@@ -25,7 +25,10 @@ use crate::vault::{Stores, Vault};
 use copier::{Copier, Lacking};
 use lineage::{crosses_a_restore, follows};
 pub use logs::is_backup;
-use logs::{best_log, every_log, logs_aside, save_log, save_sure, set_aside, sure_until};
+use logs::{
+    best_log, every_log, logs_aside, retire_earlier_logs, save_log, save_sure, set_aside,
+    sure_until,
+};
 pub use moved::note_stores;
 
 /// A version of the log.
@@ -158,6 +161,7 @@ fn copy_once(source: &dyn Disk, target: &dyn Disk, known: &Circumstances) -> Res
     let leader = image.last().map(|last| last.written_under);
     let since = read_committed(source).filter(|it| Some(it.written_under) == leader);
     save_sure(target, &image, committed.max(since))?;
+    retire_earlier_logs(target)?;
     if let Err(error) = replacing::drop_needless_logs((source, &image), target, &vault) {
         tracing::warn!("a log that was set aside stays: {error:#}");
     }

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use ledger::Mark;
 use summary::Digest;
 
-use super::logs::other_logs;
+use super::logs::logs_aside;
 use super::moved::wait_for;
 use crate::archive::{Fringe, Page};
 use crate::consensus::Image;
@@ -39,8 +39,8 @@ pub fn prune(
     if moves.is_empty() {
         return Ok(());
     }
-    if let Some(log) = other_logs(disk)?.first() {
-        bail!("{log} may need it: begin a new backup once you won't go back to that log");
+    if let Some(log) = logs_aside(disk)?.first() {
+        bail!("{log} may need it: keep this backup, and begin another");
     }
     let read = |digest| {
         ready(match packs.holding(disk, digest) {

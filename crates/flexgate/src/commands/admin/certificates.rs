@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anstream::{eprintln, println};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
 use jiff::{RoundMode, Timestamp, TimestampRound, Unit};
 use ledger::{RevokeAll, SetStanding, Standing, Sweep};
@@ -174,15 +174,11 @@ impl Revocation {
             let mut rest = all_until_now(identity, note).await?;
             rest.keep = kept.as_ref().map(|it| it.serial.clone());
             rest.keep_issued = kept.as_ref().map(|it| it.issued);
-            // Nothing may be revoked until the registry accepts the one to keep. Replicas of an
-            // earlier release don't know this call, and still take the others.
-            let sent = match kept {
-                Some(_) => match sweep(&client, &authority, rest.clone()).await {
-                    Err(error) if !error.is_unknown_call() => return Err(error.into()),
-                    outcome => Some(outcome),
-                },
-                None => None,
-            };
+            // Nothing may be revoked until the registry accepts the one to keep.
+            if kept.is_some() {
+                let swept = sweep(&client, &authority, rest.clone()).await;
+                swept.map_err(|it| self.with_remedy(it))?;
+            }
             // By serial number too, in case one was issued by a clock that was ahead.
             for holder in doomed {
                 let revoke = authority.revocation(&holder, format!("{identity}, {note}"))?;
@@ -192,10 +188,9 @@ impl Revocation {
             if identity.role == Role::Area && kept.is_none() {
                 put_on_fallback(&client, &identity.name, note).await?;
             }
-            match sent {
-                Some(outcome) => outcome?,
-                None => sweep(&client, &authority, rest).await?,
-            };
+            if kept.is_none() {
+                sweep(&client, &authority, rest).await?;
+            }
             println!(
                 "sign its next certificate with {}, or a copy made from now on",
                 self.ca.display()
@@ -209,6 +204,18 @@ impl Revocation {
             );
             Ok(())
         })
+    }
+
+    fn with_remedy(&self, error: Error) -> anyhow::Error {
+        if !error.to_string().contains("revoked already") {
+            return error.into();
+        }
+        anyhow!(
+            "{error}. If it is new, {} didn't know of the last revocation of {}, which goes on with its earlier key. \
+             Run this with --keep and that earlier certificate, and then sign another request",
+            self.ca.display(),
+            self.identity
+        )
     }
 }
 

@@ -112,12 +112,16 @@ impl Command {
                 state,
                 backup,
                 after_restore,
-            } => report(&registry::back_up(&state, &backup, after_restore)?),
+            } => {
+                crate::privacy::write_in(&backup);
+                report(&registry::back_up(&state, &backup, after_restore)?);
+            }
             Self::Restore {
                 backup,
                 state,
                 rehearsal,
             } => {
+                crate::privacy::write_in(&state);
                 let restored = match rehearsal {
                     true => registry::rehearse(&backup, &state)?,
                     false => registry::restore(&backup, &state)?,

@@ -260,15 +260,12 @@ impl<'a> Devices<'a> {
     pub fn finish(self) -> (Vec<u8>, Vec<u8>, Vec<Problem>) {
         let write = || {
             let mut columns = [&DEVICE_COLUMNS[..], &RARE_DEVICE_COLUMNS].concat();
-            // Version 0.2.0 ignores the limits in later columns, but refuses a file that also lacks one of its own.
             let is_used = |name| {
                 self.entries
                     .iter()
                     .any(|it| it.texts.contains_key(name) || it.figures.contains_key(name))
             };
-            columns.retain(|&it| {
-                (it != "limit_profile" && !CONTROL_COLUMNS.contains(&it)) || is_used(it)
-            });
+            columns.retain(|&it| !CONTROL_COLUMNS.contains(&it) || is_used(it));
             let mut writer = Writer::new(Vec::new(), &columns)?;
             for entry in &self.entries {
                 writer.row(columns.iter().map(|it| match entry.figures.get(it) {
