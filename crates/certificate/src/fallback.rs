@@ -91,7 +91,8 @@ impl<'a> Judge<'a> {
     /// Limits must hold within the errors that `figures` have.
     pub fn within(day: &'a Day, period: usize, figures: Period) -> Self {
         let errors = figures.uncertainty.iter();
-        let may_err = errors.chain(&figures.shortfall).any(|it| *it > 0.0);
+        let may_err =
+            (errors.chain(&figures.shortfall).chain(&figures.surplus)).any(|it| *it > 0.0);
         // Equipment that responds can take a limit furthest between any states that are sampled.
         let needs_proof = may_err || day.responds() || day.network.has_play();
         Self {

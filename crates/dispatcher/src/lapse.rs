@@ -25,6 +25,7 @@ pub struct ErrorLeft {
     /// Its part that [goes one way](Period::one_way_q).
     one_way_q: f64,
     shortfall: f64,
+    surplus: f64,
 }
 
 impl Change {
@@ -41,6 +42,7 @@ impl Change {
                 disc,
                 one_way_q,
                 shortfall,
+                surplus,
             } in all
             {
                 let centre = &mut figures.fixed[bus];
@@ -55,6 +57,9 @@ impl Change {
                 let lists = [&mut figures.shortfall, &mut figures.firm_shortfall];
                 for error in lists.into_iter().filter_map(|it| it.get_mut(bus)) {
                     *error = error.min(shortfall);
+                }
+                if let Some(error) = figures.surplus.get_mut(bus) {
+                    *error = error.min(surplus);
                 }
             }
         }
@@ -96,13 +101,14 @@ fn has_same_limits(one: &Day, other: &Day) -> bool {
     own.eq(others)
         && (one.band, one.forecast_error) == (other.band, other.forecast_error)
         && ranges.all(|(own, other)| other[0] <= own[0] && own[1] <= other[1])
+        && one.covers_surplus >= other.covers_surplus
         && one.network == other.network
 }
 
 fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Change {
     let [before, after] = [then, now].map(|it| {
         let doubts = (&it.uncertainty, &it.one_way_q, &it.shortfall, &it.responses);
-        (&it.fixed, &it.p_min, &it.p_max, doubts)
+        (&it.fixed, &it.p_min, &it.p_max, doubts, &it.surplus)
     });
     let [reactive_then, reactive_now] = [proved, day].map(|day| {
         let devices = day.devices.iter();
@@ -127,17 +133,18 @@ fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Chang
     }
     let mut left = Vec::new();
     for (bus, (swing, lost)) in swings.into_iter().zip(losses).enumerate() {
-        let [radius, one_way_q, shortfall] = [&then.uncertainty, &then.one_way_q, &then.shortfall]
-            .map(|it| it.get(bus).copied().unwrap_or(0.0));
+        let at = |list: &Vec<f64>| list.get(bus).copied().unwrap_or(0.0);
+        let [radius, one_way_q] = [&then.uncertainty, &then.one_way_q].map(at);
+        let [shortfall, surplus] = [&then.shortfall, &then.surplus].map(at);
         let Complex { re, im } = now.fixed[bus] - then.fixed[bus];
-        let lack = (-re).clamp(0.0, shortfall);
+        let lack = (-re).clamp(-surplus, shortfall);
         let moved = (re + lack).hypot(im);
         // A proof of last resort has no room for that part in any other direction.
         let along_curves = im.clamp(one_way_q.min(0.0), one_way_q.max(0.0));
         let aside = (re + lack).hypot(im - along_curves);
         if aside > (radius - swing - one_way_q.abs()).max(0.0) + ROUNDED * then.fixed[bus].norm() {
             is_foreseen = false;
-        } else if moved + lack + lost > 0.0 {
+        } else if moved + lack.abs() + lost > 0.0 {
             // The same shortfall can't cover both a plant's loss and a load's rise.
             let spare = now
                 .shortfall
@@ -154,6 +161,7 @@ fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Chang
                 disc,
                 one_way_q,
                 shortfall: spare.max(0.0),
+                surplus: surplus + lack,
             });
         }
     }
@@ -188,5 +196,6 @@ mpc.branch = [1 2 0.01 0.06 0 3 0 0 0 0 1 -360 360];"
         let found = change((&then, &then.period(0)), (&now, &now.period(0)));
         matches!(found, Change::Foreseen(_))
     };
-    assert_eq!([0.65, 0.75, 0.85].map(is_foreseen), [true, true, false]);
+    assert_eq!([0.65, 0.75, 0.95].map(is_foreseen), [true; 3]);
+    assert!(!is_foreseen(1.0));
 }

@@ -68,6 +68,7 @@ impl Reserves {
                 let (bus, flow) = (row.bus as usize, &flows[row.bus as usize]);
                 let rise = flow.error * (2.0 * row.z.size) + flow.loss() * row.bow.abs();
                 let fall = rise + flow.shortfall * (2.0 * row.z.parts[0]);
+                let rise = rise + flow.surplus * (2.0 * row.z.parts[0]);
                 let below = below.load(simd) + fall * FEEDBACK;
                 let above = above.load(simd) + rise * FEEDBACK;
                 voltages[bus] = [below.into(), above.into()];
@@ -92,8 +93,8 @@ impl Reserves {
                 currents[rating.branch] = share.max(currents[rating.branch].load(simd)).into();
             }
         }
-        let [error, shortfall] = [F32s::from(flows[0].error), F32s::from(flows[0].shortfall)]
-            .map(|it| f64::from(it.0[0]) * network.base_mva);
+        let [error, shortfall, surplus] = [flows[0].error, flows[0].shortfall, flows[0].surplus]
+            .map(|it| f64::from(F32s::from(it).0[0]) * network.base_mva);
         // A mesh turns a shortfall a little, by about as much as its voltages spread.
         let aside = error
             + if network.core > 1 {
@@ -105,7 +106,7 @@ impl Reserves {
             voltages,
             currents,
             ranges,
-            exchange: [[error, error + shortfall], [aside; 2]],
+            exchange: [[error + surplus, error + shortfall], [aside; 2]],
         }
     }
 
@@ -132,12 +133,14 @@ impl Reserves {
 /// Magnitudes that add up towards the interface.
 #[derive(Clone, Copy)]
 struct Flow<S: Simd> {
-    /// The largest flow, and the largest that is drawn. Fixed generation counts against that.
+    /// The largest flow, the largest that is drawn, and the largest that is given. What is fixed counts against the other way.
     most: F32<S>,
     drawn: F32<S>,
-    /// How far the loads' error and the losses move it, and the plants' shortfall.
+    given: F32<S>,
+    /// How far the loads' error and the losses move it, and the plants' shortfall and surplus.
     error: F32<S>,
     shortfall: F32<S>,
+    surplus: F32<S>,
 }
 
 impl<S: Simd> Flow<S> {
@@ -145,8 +148,10 @@ impl<S: Simd> Flow<S> {
     fn add(&mut self, other: Self) {
         self.most += other.most;
         self.drawn += other.drawn;
+        self.given += other.given;
         self.error += other.error;
         self.shortfall += other.shortfall;
+        self.surplus += other.surplus;
     }
 
     /// How far its errors move its l.
@@ -162,18 +167,24 @@ impl<S: Simd> Flow<S> {
         let shortfall = self.shortfall * scale;
         // A shortfall only relieves a branch that can't be loaded by drawing power.
         let loading = (self.drawn * scale + shortfall - 1.0).max(0.0);
-        self.error * scale + loading.min(shortfall)
+        // Likewise a surplus counts only where the branch can be loaded by giving power.
+        let surplus = self.surplus * scale;
+        let exporting = (self.given * scale + surplus - 1.0).max(0.0);
+        self.error * scale + loading.min(shortfall).max(exporting.min(surplus))
     }
 
     /// From a mesh's [`Piece::bounds`] on each part.
     #[inline(always)]
-    fn in_mesh(simd: S, [most, drawn, error, shortfall]: &[Vec<F32s>; 4], place: usize) -> Self {
-        let shortfall = shortfall[place].load(simd);
+    fn in_mesh(simd: S, parts: &[Vec<F32s>; 6], place: usize) -> Self {
+        let [most, drawn, given, error, shortfall, surplus] =
+            parts.each_ref().map(|it| it[place].load(simd));
         Self {
-            most: most[place].load(simd),
-            drawn: drawn[place].load(simd),
-            error: error[place].load(simd) + shortfall * TURNED,
+            most,
+            drawn,
+            given,
+            error: error + shortfall * TURNED,
             shortfall,
+            surplus,
         }
     }
 }
@@ -182,15 +193,22 @@ impl<S: Simd> Flow<S> {
 #[inline(always)]
 fn pass<S: Simd>(simd: S, piece: &Piece, flows: &mut [Flow<S>], shares: &mut Vec<F32<S>>) {
     let passed = if piece.is_mesh() {
-        let mut parts = <[Vec<F32s>; 4]>::default();
+        let mut parts = <[Vec<F32s>; 6]>::default();
         for row in piece.rows {
             let flow = &flows[row.bus as usize];
-            let own = [flow.most, flow.drawn, flow.error, flow.shortfall];
+            let own = [
+                flow.most,
+                flow.drawn,
+                flow.given,
+                flow.error,
+                flow.shortfall,
+                flow.surplus,
+            ];
             for (part, own) in parts.iter_mut().zip(own) {
                 part.push(own.max(0.0).into());
             }
         }
-        let bounds = from_fn(|part| piece.bounds(&parts[part], part >= 2));
+        let bounds = from_fn(|part| piece.bounds(&parts[part], part >= 3));
         for (row, place) in piece.rows.iter().zip(1..) {
             flows[row.bus as usize] = Flow::in_mesh(simd, &bounds, place);
         }
@@ -225,8 +243,10 @@ fn injected<S: Simd>(
         buses.push(Flow {
             most: power.norm_sqr().sqrt(),
             drawn: C32::new(power.re.min(0.0), power.im).norm_sqr().sqrt() - power.re.max(0.0),
+            given: C32::new(power.re.max(0.0), power.im).norm_sqr().sqrt() + power.re.min(0.0),
             error: loads.uncertainty.load(simd),
             shortfall: loads.shortfall.load(simd),
+            surplus: loads.surplus.load(simd),
         });
     }
     let are_firm = F32s(cases.map(|it| it.1.into())).load(simd).simd_gt(0.0);
@@ -243,6 +263,7 @@ fn injected<S: Simd>(
         let (q, rating) = (device.q_max.max(-device.q_min) as f32, device.s_max as f32);
         let (largest, drawn) = (most.max(-least), least.min(0.0));
         bus.most += (largest * largest + q * q).sqrt().min(rating);
+        bus.given += (most * most + q * q).sqrt().min(rating);
         bus.drawn += (drawn * drawn + q * q).sqrt().min(rating);
     }
     (buses, ranges)

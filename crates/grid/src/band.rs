@@ -131,9 +131,10 @@ impl Day {
         let asked = |device: usize| outputs[0][device].re.max(outputs[1][device].re);
         let radius = behind(&figures.uncertainty);
         let lack = behind(&self.shortfall_within(period, asked));
+        let surplus = behind(&figures.surplus);
         let turns = (0..ERROR_DIRECTIONS).map(|it| f64::from(it) / f64::from(ERROR_DIRECTIONS));
         let round = turns.map(|it| Complex::from_polar(radius, std::f64::consts::TAU * it));
-        round.flat_map(|it| [it, it + lack]).collect()
+        round.flat_map(|it| [it - surplus, it + lack]).collect()
     }
 
     /// About how far inside each limit on the exchange a setpoint must lie, in MVA, for a running area

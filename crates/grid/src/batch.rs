@@ -5,7 +5,7 @@ use std::array::from_fn;
 
 use crate::day::digest_of;
 use crate::lanes::{C32, C32s, C64, C64s, F32s, F64s, dispatch, prelude::*};
-use crate::{Complex, Day, Excess, Kind, Period, PowerFlow};
+use crate::{Complex, Day, Excess, Flexible, Kind, Period, PowerFlow};
 
 /// The last step of a flow that only guides a choice.
 pub(crate) const ROUGH: f64 = 1e-4;
@@ -19,6 +19,7 @@ pub struct BusLoads {
     pub fixed: C32s,
     pub uncertainty: F32s,
     pub shortfall: F32s,
+    pub surplus: F32s,
 }
 
 impl Day {
@@ -27,6 +28,7 @@ impl Day {
         let columns = self.columns_in(periods);
         let [load_error, solar_error] =
             [self.forecast_error.load, self.forecast_error.solar].map(|it| it as f32);
+        let both_ways = f32::from(self.covers_surplus) * solar_error;
         let mut buses = vec![BusLoads::default(); self.network.buses.len()];
         dispatch!(simd => {
             for load in &self.loads {
@@ -42,6 +44,11 @@ impl Day {
                 bus.uncertainty.accumulate(power.norm_sqr().sqrt() * load_error);
                 if load.may_fall_short {
                     bus.shortfall.accumulate(power.re.max(0.0) * solar_error);
+                    bus.surplus.accumulate(power.re.max(0.0) * both_ways);
+                    if load.curve.is_none() {
+                        let reactive = power.im.abs() * both_ways;
+                        bus.uncertainty.accumulate(power.re.simd_gt(0.0).select(reactive, reactive * 0.0));
+                    }
                 }
             }
         });
@@ -51,6 +58,12 @@ impl Day {
         for (lane, period) in periods.into_iter().enumerate() {
             for (bus, swing) in self.swings(period) {
                 buses[bus].uncertainty.0[lane] += swing as f32;
+            }
+        }
+        let has_least = |it: &&Flexible| it.kind.is_weather() && it.p_min > 0.0;
+        for plant in self.devices.iter().filter(has_least) {
+            for (surplus, period) in buses[plant.bus].surplus.0.iter_mut().zip(periods) {
+                *surplus += self.surplus_of(plant, plant.range(&self.profiles[period]).1) as f32;
             }
         }
         buses

@@ -22,6 +22,8 @@ pub struct Day {
     pub area: String,
     /// Whether the limits on the exchange hold under forecast error. Before 0.3.0 they bound only the setpoint.
     pub covers_drift: bool,
+    /// Whether generation that takes no orders may also exceed its forecast. Before 0.6.0 it could only fall short.
+    pub covers_surplus: bool,
     pub start: Timestamp,
     pub periods: usize,
     /// The lowest and highest interface voltage. They are equal where the area states no band.
@@ -99,7 +101,7 @@ pub(crate) struct Load {
     pub power: Complex,
     /// The columns that scale its P and its Q.
     pub profiles: [usize; 2],
-    /// Whether the solar error applies to what it gives.
+    /// Whether the solar error applies to what it gives. See [`Day::covers_surplus`] for the other way.
     pub may_fall_short: bool,
     /// What sets its Q, in place of its plan.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -118,14 +120,6 @@ impl Load {
                 .map_or(self.power.im * reactive, |it| it.at(p)),
         )
     }
-
-    /// How far its curve may lower and raise its Q, as forecast error moves its P.
-    fn swing(&self, profiles: &[f64], error: ForecastError) -> Option<[f64; 2]> {
-        let (curve, given) = (self.curve.as_ref()?, self.injection(profiles));
-        let off = error.load * given.norm_sqr().sqrt();
-        let lack = f64::from(self.may_fall_short) * error.solar * given.re.max(0.0);
-        Some(curve.swing(given.re, [given.re - lack - off, given.re + off]))
-    }
 }
 
 /// One period's figures.
@@ -143,7 +137,9 @@ pub struct Period {
     pub one_way_q: Vec<f64>,
     /// For each bus, the most by which its plants may give less than they are asked. Empty if none may.
     pub shortfall: Vec<f64>,
-    /// The part of that which is left if no device is asked for more than its `firm_cap`.
+    /// For each bus, the most by which generation that takes no orders may give more than its forecast. Empty if none may.
+    pub surplus: Vec<f64>,
+    /// The part of the shortfall which is left if no device is asked for more than its `firm_cap`.
     pub firm_shortfall: Vec<f64>,
     /// For each flexible device: the power that forecast error can't take away, or its least if that
     /// is more. Both lists are empty if `shortfall` is.
@@ -319,89 +315,6 @@ impl Day {
         self.start + PERIOD * period as i32
     }
 
-    /// Works out one period, in time proportional to the number of devices.
-    pub fn period(&self, period: usize) -> Period {
-        let error = self.forecast_error;
-        let (buses, mut lacks) = (self.network.buses.len(), Vec::new());
-        let mut radii = vec![0.0; if error.load == 0.0 { 0 } else { buses }];
-        let mut own = self.period_showing(period, |load, given| {
-            if let Some(radius) = radii.get_mut(load.bus) {
-                *radius += error.load * given.norm_sqr().sqrt();
-            }
-            if load.may_fall_short {
-                lacks.push((load.bus, error.solar * given.re.max(0.0)));
-            }
-        });
-        own.uncertainty = radii;
-        for (bus, swing) in self.swings(period) {
-            own.uncertainty.resize(buses, 0.0);
-            own.uncertainty[bus] += swing;
-        }
-        for (bus, [down, up]) in self.curve_swings(period) {
-            own.one_way_q.resize(buses, 0.0);
-            own.one_way_q[bus] += up - down;
-        }
-        if error.solar == 0.0 || self.is_held_firm && lacks.is_empty() {
-            return own;
-        }
-        let (mut whole, mut left, mut caps) =
-            (vec![0.0; buses], vec![0.0; buses], own.p_max.clone());
-        for (index, (device, cap)) in self.devices.iter().zip(&mut caps).enumerate() {
-            if device.kind.is_weather() && !self.is_held_firm {
-                let firm = self.firm_part(*cap);
-                whole[device.bus] += error.solar * cap.max(0.0);
-                *cap = firm.max(device.least_offered(own.p_min[index], *cap));
-                left[device.bus] += *cap - firm;
-            }
-        }
-        for (bus, lack) in lacks {
-            whole[bus] += lack;
-            left[bus] += lack;
-        }
-        (own.shortfall, own.firm_shortfall, own.firm_cap) = (whole, left, caps);
-        own
-    }
-
-    /// Buses, each with how far a dead band may move its injection, or forecast error the Q of a device with a curve.
-    pub(crate) fn swings(&self, period: usize) -> Vec<(usize, f64)> {
-        let regulated = self.network.regulated_powers().map(|it| (it.0, it.2));
-        let curved = self.curve_swings(period).into_iter();
-        let curved = curved.map(|(bus, [down, up])| (bus, up.max(down)));
-        (regulated.chain(self.scaled_errors(period)).chain(curved)).collect()
-    }
-
-    /// The bus of each device with a curve, and how far forecast error may lower and raise its Q.
-    fn curve_swings(&self, period: usize) -> Vec<(usize, [f64; 2])> {
-        let (profiles, error) = (&self.profiles[period][..], self.forecast_error);
-        if !self.has_curves || error == ForecastError::default() {
-            return Vec::new();
-        }
-        let fixed = (self.loads.iter()).filter_map(|it| Some((it.bus, it.swing(profiles, error)?)));
-        let flexible = self
-            .devices
-            .iter()
-            .enumerate()
-            .filter_map(|(index, plant)| {
-                let curve = plant.curve.as_ref().filter(|_| plant.kind.is_weather())?;
-                // It can only fall short, which lowers its Q only where its curve rises.
-                let swing = self.curve_swing(period, index);
-                Some((plant.bus, [f64::from(curve.rises()) * swing, swing]))
-            });
-        fixed.chain(flexible).collect()
-    }
-
-    /// How far a flexible plant's curve may move its Q, as it falls short.
-    pub(crate) fn curve_swing(&self, period: usize, device: usize) -> f64 {
-        let plant = &self.devices[device];
-        let Some(curve) = plant.curve.as_ref().filter(|_| plant.kind.is_weather()) else {
-            return 0.0;
-        };
-        // One that falls short was asked for more than its firm power, and still has that.
-        let most = plant.range(&self.profiles[period]).1;
-        let [low, high] = curve.span([self.firm_part(most), most], 0.0);
-        high - low
-    }
-
     /// [`Self::period`] in half the time, as if the area stated no forecast error.
     pub fn period_on_forecast(&self, period: usize) -> Period {
         self.period_showing(period, |_, _| ())
@@ -409,7 +322,11 @@ impl Day {
 
     /// The same, and it shows `visit` each load's injection.
     #[inline(always)]
-    fn period_showing(&self, period: usize, mut visit: impl FnMut(&Load, Complex)) -> Period {
+    pub(crate) fn period_showing(
+        &self,
+        period: usize,
+        mut visit: impl FnMut(&Load, Complex),
+    ) -> Period {
         let profiles = &self.profiles[period][..];
         let mut fixed = vec![Complex::ZERO; self.network.buses.len()];
         for load in self.loads.iter().map(ahead) {
@@ -474,20 +391,6 @@ impl Day {
     #[inline(always)]
     pub(crate) fn firm_part(&self, available: f64) -> f64 {
         available.min(available * (1.0 - self.forecast_error.solar))
-    }
-
-    /// [`Period::shortfall`], if no plant is asked for more than its `cap`.
-    pub fn shortfall_within(&self, period: usize, cap: impl Fn(usize) -> f64) -> Vec<f64> {
-        let profiles = &self.profiles[period];
-        let mut shortfall = vec![0.0; self.network.buses.len()];
-        let devices = self.devices.iter().enumerate();
-        for (index, plant) in devices.filter(|it| it.1.kind.is_weather()) {
-            shortfall[plant.bus] += (cap(index) - self.firm_power(period, index)).max(0.0);
-        }
-        for load in self.loads.iter().filter(|it| it.may_fall_short) {
-            shortfall[load.bus] += self.forecast_error.solar * load.injection(profiles).re.max(0.0);
-        }
-        shortfall
     }
 
     #[inline(always)]
@@ -584,6 +487,7 @@ impl Day {
     pub fn lasting_digest(&self) -> [u8; 32] {
         let Self {
             covers_drift,
+            covers_surplus,
             band,
             exchange,
             network,
@@ -606,7 +510,7 @@ impl Day {
             wiring: _,
         } = self;
         let terms = (
-            covers_drift,
+            (covers_drift, covers_surplus),
             band,
             exchange,
             outer_limits,
@@ -650,7 +554,12 @@ impl Day {
     pub fn digest(&self) -> [u8; 32] {
         let settings = (&self.area, self.band, self.forecast_error);
         let times = (self.start, self.periods);
-        digest_of(&(self.wiring, settings, times, &self.stores, &self.profiles))
+        let digest = digest_of(&(self.wiring, settings, times, &self.stores, &self.profiles));
+        // A day that means what it meant to 0.5.0 keeps its digest, and so its summary.
+        match self.has_surplus() {
+            true => digest_of(&digest),
+            false => digest,
+        }
     }
 }
 

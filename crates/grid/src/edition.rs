@@ -15,6 +15,8 @@ pub enum Edition {
     Third,
     /// That of 0.4.0, which passed over some curves, series and switched shunts.
     Fourth,
+    /// That of 0.5.0, which let generation only fall short of its forecast.
+    Fifth,
     #[default]
     Current,
 }
@@ -69,12 +71,15 @@ pub(crate) struct Meaning {
     pub erring_taps: bool,
     /// That a feeder's own transformers are no part of a fixed substation.
     pub feeder_taps: bool,
+    /// That generation which takes no orders may exceed its forecast by the stated error.
+    pub surplus: bool,
 }
 
 impl Edition {
     pub(crate) fn meaning(self) -> Meaning {
-        let [second, third, fourth, now] =
-            [Self::Second, Self::Third, Self::Fourth, Self::Current].map(|since| self >= since);
+        let [second, third, fourth, fifth] =
+            [Self::Second, Self::Third, Self::Fourth, Self::Fifth].map(|since| self >= since);
+        let now = self == Self::Current;
         Meaning {
             stated_limits: second,
             substations: second,
@@ -87,18 +92,19 @@ impl Edition {
             controls: fourth,
             indirect_limits: fourth,
             percent_slips: fourth,
-            outer_ratings: now,
-            whole_ranges: now,
-            rising_loads: now,
-            listed_controls: now,
-            unlike_compensation: now,
-            substation_banks: now,
-            spare_curves: now,
-            curve_slips: now,
-            loaded_steps: now,
-            least_outputs: now,
-            erring_taps: now,
-            feeder_taps: now,
+            outer_ratings: fifth,
+            whole_ranges: fifth,
+            rising_loads: fifth,
+            listed_controls: fifth,
+            unlike_compensation: fifth,
+            substation_banks: fifth,
+            spare_curves: fifth,
+            curve_slips: fifth,
+            loaded_steps: fifth,
+            least_outputs: fifth,
+            erring_taps: fifth,
+            feeder_taps: fifth,
+            surplus: now,
         }
     }
 }
@@ -129,8 +135,8 @@ pub enum Validity {
     Current,
     /// Its set holds, but its outer bound is of a day that allows less than the files do.
     Understated,
-    /// It holds only for the files as an earlier edition read them.
-    Outdated,
+    /// It holds only for the files as this earlier edition read them.
+    Outdated(Edition),
     /// The same, but the files are refused today, and an upgraded area still reads them so.
     Waived,
     /// It holds only for the day that is stored with it, which nothing but its own word ties to the files.
@@ -228,9 +234,12 @@ impl AreaFiles {
         };
         let lapsed = || match basis {
             Basis::Reading(edition) if self.are_newer_than(edition) => Validity::Untied,
+            Basis::Reading(edition) => Validity::Outdated(edition),
             Basis::Day(_) if Area::waived_meaning(self).is_some_and(was_meant) => Validity::Waived,
-            Basis::Day(_) if !was_meant(Edition::Fourth.meaning()) => Validity::Untied,
-            _ => Validity::Outdated,
+            Basis::Day(_) => [Edition::Fifth, Edition::Fourth]
+                .into_iter()
+                .find(|it| was_meant(it.meaning()))
+                .map_or(Validity::Untied, Validity::Outdated),
         };
         let Ok(now) = read_as(Meaning::default()) else {
             return Ok((proved, lapsed()));
@@ -295,6 +304,7 @@ impl Day {
             && self.responders == earlier.responders
             && !has_drift
             && !has_shortfall
+            && !self.has_surplus()
     }
 
     /// A hash of all that a proof of its set reads, but for which loads may fall short.
@@ -332,7 +342,7 @@ impl Validity {
                 "it holds only for the day in its evidence, and not for the files as they are read today. \
                  Nothing else shows that they ever meant that day: validate and summarize the area again",
             ),
-            Self::Outdated | Self::Waived => Some(
+            Self::Outdated(_) | Self::Waived => Some(
                 "it holds for the files as an earlier release read them, which passed over something \
                  that now counts: validate and summarize the area again before relying on it",
             ),

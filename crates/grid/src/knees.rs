@@ -100,6 +100,9 @@ impl Day {
             let swing = Complex::from_polar(self.curve_swing(period, index), FRAC_PI_4);
             figures.plan[index] = Complex::new(p, q) + swing;
         }
+        for (fixed, surplus) in figures.fixed.iter_mut().zip(&figures.surplus) {
+            *fixed += surplus;
+        }
         figures
     }
 

@@ -96,8 +96,9 @@ impl Day {
         for (fixed, radius) in figures.fixed.iter_mut().zip(&figures.uncertainty) {
             *fixed -= worst * radius;
         }
-        for (fixed, lack) in figures.fixed.iter_mut().zip(&figures.shortfall) {
-            *fixed -= lack * sign.max(0.0);
+        let by_weather = [&figures.shortfall, &figures.surplus][end];
+        for (fixed, miss) in figures.fixed.iter_mut().zip(by_weather) {
+            *fixed -= miss * sign;
         }
         figures
     }

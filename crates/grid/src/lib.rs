@@ -28,6 +28,7 @@ pub mod lanes;
 mod last_taps;
 pub mod limits;
 pub mod matpower;
+mod misses;
 mod network;
 mod outer_limits;
 mod pandapower;

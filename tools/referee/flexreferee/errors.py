@@ -30,6 +30,7 @@ def worst_excesses(area: Area, flow: PowerFlow, outputs: Complexes, voltages: Co
             slopes = turns[:, None] * responses / own[1:].conj()
             errors = area.load_errors[period, 1:] * np.exp(1j * np.angle(slopes))
             errors -= lacks[period] * (slopes.real < 0)
+            errors += area.surpluses[period, 1:] * (slopes.real > 0)
             gains = (slopes * errors.conj()).real.sum(axis=1)
             worst = np.argsort(sign * (limits - abs(values))[near] - gains)[:SOLVED]
             cases = injections[period] + np.pad(errors[worst], ((0, 0), (1, 0)))

@@ -29,8 +29,8 @@ class Room:
         lacks = area.shortfalls(np.tile(p.astype(complex), (period + 1, 1)))[period, 1:]
         plants = np.flatnonzero(lacks)
         turns = np.exp(-1j * np.angle(self._limits.rows @ voltages))
-        currents = -lacks[plants] / voltages[1:][plants].conj()
-        moves = (turns[:, None] * self._responses[:, plants] * currents).real
+        slopes = (turns[:, None] * self._responses[:, plants] / voltages[1:][plants].conj()).real
+        moves = np.hstack([-lacks[plants] * slopes, area.surpluses[period, 1:][plants] * slopes])
         by_loads = self._sizes @ (area.load_errors[period] / abs(voltages))[1:]
         self._below = by_loads - np.minimum(moves, 0).sum(axis=1)
         self._above = by_loads + np.maximum(moves, 0).sum(axis=1)

@@ -95,6 +95,7 @@ impl Enclosure {
         for list in [
             &period.uncertainty,
             &period.shortfall,
+            &period.surplus,
             &period.firm_shortfall,
         ] {
             prefetch(list);

@@ -18,6 +18,7 @@ pub fn is_first_provers(day: &Day, period: &Period) -> bool {
         && !day.responds()
         && !day.devices.iter().any(|device| device.stops)
         && period.shortfall.iter().all(|&lack| lack == 0.0)
+        && period.surplus.is_empty()
         && !needs_drifts
 }
 

@@ -75,6 +75,7 @@ impl Reading {
             let slope = Complex::new(slope(Complex::ONE)?, slope(Complex::I)?);
             worst.fixed[bus] += Complex::from_polar(period.uncertainty[bus], slope.arg());
             worst.fixed[bus] -= period.shortfall[bus] * f64::from(slope.re < 0.0);
+            worst.fixed[bus] += period.surplus[bus] * f64::from(slope.re > 0.0);
         }
         Some(worst)
     }
@@ -243,6 +244,9 @@ fn state_errors(period: &mut Period, random: &mut ChaCha8Rng) {
                 .map(|_| is_stated * most * f64::from(random.random_bool(rare))),
         );
     }
+    // Half of the networks have a surplus too, at other buses.
+    let has_surplus = (period.fixed.len() % 2) as f64;
+    period.surplus = Vec::from_iter(period.shortfall.iter().rev().map(|it| it * has_surplus));
 }
 
 fn try_limits(seed: u64) -> Vec<Trial> {

@@ -163,12 +163,14 @@ impl Evidence {
 fn prove_again(schedule: &Schedule, proof: &Path, proving: &Proving) -> Result<String> {
     let (verdict, digest) = proving.run(|options| area::reprove_with(proof, options))?;
     // Only its own label says that an earlier release made a proof. The schedule's ID vouches for its age.
-    let labelled = match verdict.certified.evidence().basis()? {
-        grid::Basis::Reading(_) => 3,
-        grid::Basis::Day(_) => 4,
+    let labelled = match verdict.validity {
+        grid::Validity::Outdated(grid::Edition::Fifth) => 5,
+        grid::Validity::Outdated(grid::Edition::Fourth) => 4,
+        grid::Validity::Outdated(_) => 3,
+        _ => u8::MAX,
     };
     ensure!(
-        verdict.validity != grid::Validity::Outdated || schedule.edition() <= labelled,
+        schedule.edition() <= labelled,
         "its set holds only for the files as a release before this schedule's read them, and not as they are read today"
     );
     conclude(&verdict)?;

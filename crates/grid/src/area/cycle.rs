@@ -73,6 +73,7 @@ impl Area {
             caps: Vec::new(),
             area: self.settings.id.clone(),
             covers_drift: true,
+            covers_surplus: self.circuit.meaning.surplus,
             start: conditions.start,
             periods: conditions.periods,
             band: self.band(),

@@ -6,7 +6,7 @@ use crate::{Edition, Error, Meaning, Result, limits};
 type Switch = fn(&mut Meaning) -> &mut bool;
 
 /// All that 0.4.0 lacked, and that can refuse files.
-const SWITCHES: [Switch; 11] = [
+const SWITCHES: [Switch; 12] = [
     |it| &mut it.spare_curves,
     |it| &mut it.curve_slips,
     |it| &mut it.least_outputs,
@@ -18,6 +18,7 @@ const SWITCHES: [Switch; 11] = [
     |it| &mut it.rising_loads,
     |it| &mut it.loaded_steps,
     |it| &mut it.feeder_taps,
+    |it| &mut it.surplus,
 ];
 
 impl Area {

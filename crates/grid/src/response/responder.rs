@@ -117,8 +117,8 @@ impl Day {
         scaled.map(move |it| {
             let load = &self.loads[it.place];
             let plan = load.injection(&self.profiles[period]);
-            let lack = f64::from(load.may_fall_short) * error.solar * plan.re.max(0.0);
-            let off = error.load * plan.norm_sqr().sqrt() + lack;
+            let weather = self.weathered(load, plan);
+            let off = error.load * plan.norm_sqr().sqrt() + weather.lack + weather.reactive;
             (load.bus, off * it.most_scaling())
         })
     }

@@ -145,6 +145,7 @@ impl Day {
         let Self {
             area,
             covers_drift,
+            covers_surplus: _,
             start,
             periods: _,
             band,
@@ -203,6 +204,8 @@ impl Day {
 
         cycle.put("area", &[area]);
         cycle.put("covers_drift", &[covers_drift]);
+        // Only a day that it changes needs a later program.
+        cycle.put("covers_surplus", &[&self.has_surplus()]);
         cycle.put("is_held_firm", &[is_held_firm]);
         cycle.put("start", &[start]);
         cycle.put("band", &[band]);
@@ -287,6 +290,7 @@ fn read(columns: &mut Columns) -> Option<Day> {
     let day = Day {
         area: columns.take_one("area")?,
         covers_drift: columns.take_one("covers_drift")?,
+        covers_surplus: true,
         start: columns.take_one("start")?,
         caps: columns.take_one("caps")?,
         periods: profiles.len(),
@@ -313,6 +317,7 @@ fn read(columns: &mut Columns) -> Option<Day> {
     };
     Some(Day {
         wiring: day.wiring_digest(),
+        covers_surplus: columns.take_one("covers_surplus")? || !day.has_surplus(),
         ..day
     })
 }

@@ -102,7 +102,7 @@ fn a_stored_proof_keeps_the_taps_still() {
         Edition::Second.into(),
     ] {
         let (_, validity) = files.prove_stored(basis, &periods, prove).unwrap();
-        assert_eq!(validity, Validity::Outdated);
+        assert!(matches!(validity, Validity::Outdated(it) if it <= Edition::Fourth));
     }
 }
 

@@ -331,7 +331,7 @@ fn a_stored_proof_gets_the_day_that_the_first_release_read() {
     let periods = all_periods(&area);
     assert_eq!(
         files.prove_stored(Edition::First, &periods, lowest),
-        Ok(((0.5, 0), Validity::Outdated))
+        Ok(((0.5, 0), Validity::Outdated(Edition::First)))
     );
     let files = town().area().files();
     assert_eq!(
@@ -357,7 +357,7 @@ fn a_stored_proof_is_never_tried_under_another_edition() {
     }
     assert_eq!(
         files.prove_stored(Edition::First, &periods, needs_no_limit),
-        Ok(((), Validity::Outdated))
+        Ok(((), Validity::Outdated(Edition::First)))
     );
 }
 

@@ -196,7 +196,7 @@ mpc.branch = [1 2 0.01 0.05 0 1 0 0 0 0 1 -360 360; 1 3 0.001 0.001 0 5 0 0 0 0 
         let certified = full(&feeder::day_of(&files)).unwrap();
         slice(&certified.summary().periods[0], &[1.0]).area()
     };
-    let [roomy, tight] = [0.8, 0.96].map(size);
+    let [roomy, tight] = [0.8, 0.96].map(|sunniest| size(sunniest / 1.2));
     assert!(tight > 0.98 * roomy, "{tight} of {roomy} MVA²");
 }
 
@@ -216,7 +216,7 @@ fn fixed_generation_may_export_nearly_all_that_its_cable_carries() {
     let noon = day.period(8);
     assert!(noon.shortfall[3] > 0.1);
     let mut injections = day.injections(&noon, &noon.plan);
-    injections[3] += noon.uncertainty[3];
+    injections[3] += noon.uncertainty[3] + noon.surplus[3];
     let worst = newton(&day.network, &injections, day.band[0]).unwrap();
     day.network.branches[2].limits = worst.currents[2].map(|it| it / 0.97);
     let (summary, evidence) = full(&day).unwrap().into_parts();
@@ -228,7 +228,7 @@ fn fixed_generation_may_export_nearly_all_that_its_cable_carries() {
 fn a_small_branch_leaves_no_room_for_the_losses_beside_it() {
     let devices = [
         "roofs,4,load,-2,0,,,,,sun,",
-        "hut,5,load,-0.0018,0,,,,,sun,",
+        "hut,5,load,-0.0013,0,,,,,sun,",
         CHARGER,
     ];
     let mut files = stating("{ load = 0.02, solar = 0.4 }", &devices);

@@ -33,6 +33,7 @@ mod stated_limits;
 mod steadiness;
 mod stored;
 mod strain;
+mod surplus;
 mod tap_steps;
 mod thin;
 mod town;

@@ -1,4 +1,4 @@
-//! A shortfall below a rated branch lowers its voltage only as far as it moves its flow.
+//! A shortfall below a rated branch lowers its voltage only as far as it moves its flow. Here it counts from the greatest surplus.
 //!
 //! A sweep adds that shortfall unchanged to the F of each branch on the way up, until the first mesh. So its part can be
 //! taken out of the deviation, and put back as one share of the whole, in both the flow and the voltage.
@@ -25,10 +25,10 @@ impl Blends<'_> {
         let (below, impedance) = self.tree_round(rating.frame);
         let mut outcomes = [y.clone(), y.clone()];
         for (&k, &[_, (flow, y_w)]) in &y.errors {
-            let (shortfall, twists) = (self.shortfall(k), &self.network.twists);
+            let (lacks, twists) = (self.lacks(k), &self.network.twists);
             let (mut whole, mut aside) = (Disc::ZERO, 0.0);
             for &bus in &below {
-                let lack = Interval::of(TAKEN * shortfall[bus]);
+                let lack = Interval::of(TAKEN * (lacks[bus].high - lacks[bus].low));
                 whole += -twists[bus] * lack;
                 // The buses needn't lack the same share, and their twists differ a little.
                 aside = up(aside + ((twists[bus] - twists[rating.frame]) * lack).size());

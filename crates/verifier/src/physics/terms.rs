@@ -115,11 +115,11 @@ impl Blends<'_> {
     pub fn error_terms(&self, k: usize) -> [Term; 2] {
         let (radii, one_way) = (&self.period.uncertainty, &self.period.one_way_q);
         if one_way.is_empty() || !self.skeleton.is_last_resort {
-            return self.doubts(radii, &self.shortfall(k));
+            return self.doubts(radii, &self.lacks(k));
         }
         let rest = |(&radius, q): (&f64, &f64)| max((Interval::of(radius) - q.abs()).high, 0.0);
         let radii = Vec::from_iter(radii.iter().zip(one_way).map(rest));
-        let [mut loads, plants] = self.doubts(&radii, &self.shortfall(k));
+        let [mut loads, plants] = self.doubts(&radii, &self.lacks(k));
         for (bus, &q) in one_way.iter().enumerate().filter(|it| *it.1 != 0.0) {
             // A flow is the conjugate of a power.
             let lengths = Interval::new(min(q, 0.0), max(q, 0.0));
@@ -140,28 +140,30 @@ impl Blends<'_> {
         term
     }
 
-    fn doubts(&self, radii: &[f64], shortfall: &[f64]) -> [Term; 2] {
-        let term = |sizes: &[f64], shape: fn(f64) -> Region| {
-            let mut term = Term::none(self.network.len());
-            for (bus, &size) in sizes.iter().enumerate() {
-                term.flows[bus] = shape(size).times(self.network.twists[bus]);
-                term.is_wide |= size > 0.0;
-            }
-            term
-        };
-        let disc = |radius| Disc::new(Complex::ZERO, radius).into();
-        let segment = |lack| Region::segment(-Disc::ONE, Interval::new(0.0, lack));
-        let mut loads = term(radii, disc);
+    fn doubts(&self, radii: &[f64], lacks: &[Interval]) -> [Term; 2] {
+        let [mut loads, mut plants] = [(); 2].map(|()| Term::none(self.network.len()));
+        let twists = &self.network.twists;
+        for (bus, &radius) in radii.iter().enumerate() {
+            loads.flows[bus] = Region::from(Disc::new(Complex::ZERO, radius)).times(twists[bus]);
+            loads.is_wide |= radius > 0.0;
+        }
         for (step, held) in loads.steps.iter_mut().zip(&self.network.held) {
             *step = held.map_or(*step, |it| it.play);
         }
-        [loads, term(shortfall, segment)]
+        for (bus, &lack) in lacks.iter().enumerate() {
+            plants.flows[bus] = Region::segment(-Disc::ONE, lack).times(twists[bus]);
+            plants.is_wide |= lack.high > lack.low;
+        }
+        [loads, plants]
     }
 
-    /// By bus, the most that a witness's plants may lack.
-    pub fn shortfall(&self, k: usize) -> Vec<f64> {
+    /// By bus, all that a witness's plants may lack. A surplus is a lack below zero.
+    pub fn lacks(&self, k: usize) -> Vec<Interval> {
         let asked = |end: usize, device: usize| self.output(k, end, device).re().high;
-        (self.day).shortfall_within(self.index, |it| max(asked(0, it), asked(1, it)))
+        let most = (self.day).shortfall_within(self.index, |it| max(asked(0, it), asked(1, it)));
+        let least = |bus: usize| self.period.surplus.get(bus).map_or(0.0, |it| -it);
+        let lack = |(bus, most)| Interval::new(least(bus), most);
+        most.into_iter().enumerate().map(lack).collect()
     }
 
     pub fn misfit_term(&self) -> Term {

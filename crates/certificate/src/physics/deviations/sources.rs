@@ -280,9 +280,10 @@ fn doubted<S: Simd>(simd: S, [firm, whole]: [f32; 2]) -> F32<S> {
 #[inline(always)]
 fn steady_flow<S: Simd>(simd: S, noise: f32, doubts: Doubts) -> Sum {
     let radius = only(NOISE).load(simd) * noise + doubted(simd, doubts.map(|it| it.radius));
-    let half = doubted(simd, doubts.map(|it| 0.5 * it.shortfall));
+    let half = doubted(simd, doubts.map(|it| 0.5 * it.span()));
+    let centre = doubted(simd, doubts.map(|it| 0.5 * (it.surplus - it.shortfall)));
     Sum::new(
-        C32::new(-half, F32::splat(simd, 0.0)),
+        C32::new(centre, F32::splat(simd, 0.0)),
         radius + half,
         [radius + half, radius],
     )

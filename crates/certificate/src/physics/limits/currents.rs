@@ -11,7 +11,7 @@
 //! are smaller, and stand in.
 //!
 //! Forecast error moves F by a blend of one point in each witness's own disc. So it counts as a move of
-//! each witness's F, which changes both the first term and the variance. The shortfall below the rating
+//! each witness's F, which changes both the first term and the variance. The weather's error below the rating
 //! moves F and w together, so it is taken out of those discs, and judged at each end of its range.
 
 use grid::lanes::{C32, C32s, F32, F32s, Simd, prelude::*};
@@ -27,7 +27,7 @@ pub struct Meter {
     per_flow: f32,
     per_swing: f32,
     per_fall: f32,
-    /// With none of the shortfall below it, and with all. If that is 0, only the first counts.
+    /// With all the surplus below it, and with all the shortfall. If both are 0, only the first counts.
     outcomes: [Outcome; 2],
     count: usize,
 }
@@ -82,15 +82,14 @@ impl Meter {
         let (relief, share) = (watched.relief, 0.999 / round_up);
         let outcome = |lacked: f32| {
             let doubt = |kind: usize| {
-                let ((centre, radius), own) = (doubts[kind], share * relief.shortfalls[kind]);
+                let ((centre, radius), own) = (doubts[kind], share * relief.spans[kind]);
                 (
                     centre + rating.scale.value * (own * (0.5 - lacked)),
                     radius * (1.0 + FORMULA_ROUNDING) - rating.scale.size * (0.5 * own),
                 )
             };
             let per_shortfall = 2.0 * share * share * relief.resistance * (1.0 - lacked);
-            let spared =
-                |kind: usize| relief.spared[kind] + per_shortfall * relief.shortfalls[kind];
+            let spared = |kind: usize| relief.spared[kind] + per_shortfall * relief.spans[kind];
             Outcome {
                 doubts: [doubt(0), doubt(1)],
                 spared: [spared(0), spared(1)],
@@ -101,7 +100,7 @@ impl Meter {
             per_swing: per_current * idle,
             per_fall,
             outcomes: [outcome(0.0), outcome(1.0)],
-            count: 1 + usize::from(relief.shortfalls[1] > 0.0),
+            count: 1 + usize::from(relief.spans[1] > 0.0),
         }
     }
 

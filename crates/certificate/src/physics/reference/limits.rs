@@ -74,7 +74,7 @@ impl Tube<'_> {
         quadratics
     }
 
-    /// What forecast error does to a rating, if the buses below it lack this share of their shortfall.
+    /// What forecast error does to a rating, if the buses below it are this share of the way from their surplus to their shortfall.
     fn outcome(&self, place: usize, doubt: &Deviation, share: f64) -> Deviation {
         let (network, mut own) = (self.blends.network, doubt.clone());
         let (layout, rating) = (&network.layout, &network.ratings[place]);
@@ -86,7 +86,12 @@ impl Tube<'_> {
             buses.take_while(|&it| it != 0 && layout.mesh_of[it].is_none())
         };
         let below = (0..layout.parents.len()).filter(|&bus| path(bus).any(|it| it == rating.frame));
-        let half: Complex = below.map(|bus| self.blends.doubts(bus)[1].centre).sum();
+        let half = |bus: usize| {
+            let (period, twist) = (&self.blends.period, layout.twists[bus].centre);
+            let ends = [&period.surplus, &period.shortfall].map(|it| *it.get(bus).unwrap_or(&0.0));
+            -twist * ends[0].midpoint(ends[1])
+        };
+        let half: Complex = below.map(half).sum();
         let (whole, part) = (doubt.rated[place], alpha * half);
         own.rated[place] = Set::disc(
             whole.centre + part * (2.0 * share - 1.0),

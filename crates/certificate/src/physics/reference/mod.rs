@@ -104,13 +104,16 @@ impl<'a> Blends<'a> {
         self.witnesses.iter().flatten().map(move |rows| rows[bus])
     }
 
-    /// What the loads' error may add to a bus's F, and what the plants' shortfall may.
+    /// What the loads' error may add to a bus's F, and what the weather's may.
     fn doubts(&self, bus: usize) -> [Set; 2] {
         let at = |list: &[f64]| list.get(bus).copied().unwrap_or(0.0);
         let twist = self.network.layout.twists[bus].centre;
         [
             Set::disc(Complex::ZERO, at(&self.period.uncertainty)),
-            Set::segment(-twist, [0.0, at(&self.period.shortfall)]),
+            Set::segment(
+                -twist,
+                [-at(&self.period.surplus), at(&self.period.shortfall)],
+            ),
         ]
     }
 

@@ -44,6 +44,8 @@ impl Case {
                 period.shortfall[device.bus] +=
                     0.1 * most.abs() * f64::from(device.store.is_none());
             }
+            let share = 0.05 * (seed % 2) as f64;
+            period.surplus = Vec::from_iter(period.fixed.iter().map(|it| share * it.norm()));
         }
         // Each witness leans one way, so that the devices' flows add up.
         let mut draw = |near: Option<(&[Complex], f64)>| {

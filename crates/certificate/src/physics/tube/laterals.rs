@@ -56,6 +56,7 @@ impl Below {
     fn doubt(&mut self, doubts: Doubts) {
         for (sum, doubt) in self.doubts.iter_mut().zip(doubts) {
             sum.shortfall += doubt.shortfall;
+            sum.surplus += doubt.surplus;
             sum.radius += doubt.radius;
         }
     }
@@ -147,7 +148,8 @@ pub fn fit<S: Simd>(
             let lost = 2.0 * ratio * line.size * doubt.most();
             let rise = line.size * (2.0 * doubt.radius + lost);
             own.falls[kind] = rise + 2.0 * line.resistance * doubt.shortfall;
-            *steps = [steps[0] + own.falls[kind], steps[1] + rise];
+            let lifted = rise + 2.0 * line.resistance * doubt.surplus;
+            *steps = [steps[0] + own.falls[kind], steps[1] + lifted];
             doubt.radius += lost;
         }
         if let Some([onto, joins]) = line.outlet {
@@ -186,7 +188,7 @@ fn watch(
             bounds,
             stray,
             relief: Relief {
-                shortfalls: inside.doubts.map(|it| it.shortfall),
+                spans: inside.doubts.map(Doubt::span),
                 resistance: row.resistance,
                 spared: [0.0; 2],
             },

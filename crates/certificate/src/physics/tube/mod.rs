@@ -34,7 +34,7 @@ use laterals::Space;
 pub use mesh::{BusGain, MeshGain};
 use responses::ResponseGain;
 pub use ring::RingGain;
-use steady::WHOLE;
+use steady::{Doubt, WHOLE};
 pub use steady::{Doubts, Scene};
 pub use strands::StrandGain;
 pub use watch::{Inside, Place, Relief, Watched, Watchlist};
@@ -73,8 +73,8 @@ pub struct Tube {
     pub rounded: f32,
     /// For each row, the most that what its children pass on strays from a blend's.
     strays: Vec<f32>,
-    /// For each row, the shortfalls that reach it through branches alone.
-    shortfalls: Vec<[f32; 2]>,
+    /// For each row, the weather's spans that reach it through branches alone.
+    spans: Vec<[f32; 2]>,
     /// For each row, whether any ramp is at it or below. It is empty if nothing responds.
     are_curved: Vec<bool>,
     below: Space,
@@ -100,15 +100,15 @@ impl Tube {
         self.gains.iter_mut().for_each(|gains| refill(gains, rows));
         refill(&mut self.steady, rows);
         refill(&mut self.strays, rows);
-        refill(&mut self.shortfalls, rows);
+        refill(&mut self.spans, rows);
         refill(&mut self.meshes, model.meshes.len());
         refill(&mut self.buses, model.meshed());
         for (lateral, gain) in model.laterals.iter().zip(&self.laterals) {
             (gain.growth + gain.stray < MOST_LOSS).then_some(())?;
             self.strays[lateral.parent] += gain.stray;
             add(
-                &mut self.shortfalls[lateral.parent],
-                gain.doubts.map(|it| it.shortfall),
+                &mut self.spans[lateral.parent],
+                gain.doubts.map(Doubt::span),
             );
         }
         self.responses.clear();
@@ -178,9 +178,9 @@ impl Tube {
         let stray = model.joined(self.strays[index], [noise, doubts[WHOLE].most()]);
         let loss = bounds.loss_stray(stray);
         self.strays[row.parent as usize] += stray + row.z.size * loss;
-        add(&mut self.shortfalls[index], doubts.map(|it| it.shortfall));
-        let shortfalls = self.shortfalls[index];
-        add(&mut self.shortfalls[row.parent as usize], shortfalls);
+        add(&mut self.spans[index], doubts.map(Doubt::span));
+        let spans = self.spans[index];
+        add(&mut self.spans[row.parent as usize], spans);
 
         let first = self.watchlist.len();
         if bounds.could_bind(row.screen, stray) {
@@ -193,7 +193,7 @@ impl Tube {
                     bounds,
                     stray,
                     relief: Relief {
-                        shortfalls,
+                        spans,
                         resistance: row.resistance,
                         spared: [0.0; 2],
                     },

@@ -4,7 +4,7 @@ use grid::Period;
 use num_complex::Complex32;
 
 use super::gain::Bounds;
-use crate::physics::lanes::UNIT;
+use crate::physics::lanes::{UNIT, greater};
 use crate::physics::model::Model;
 use crate::physics::states::Witnesses;
 
@@ -16,10 +16,11 @@ pub struct Scene<'a> {
     pub witnesses: &'a Witnesses,
 }
 
-/// Forecast error takes from 0 to `shortfall` off a flow's real part, and adds up to `radius` in any direction.
+/// Forecast error adds from -`shortfall` to `surplus` to a flow's real part, and up to `radius` in any direction.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Doubt {
     pub shortfall: f32,
+    pub surplus: f32,
     pub radius: f32,
 }
 
@@ -30,13 +31,20 @@ pub const WHOLE: usize = 1;
 impl Doubt {
     #[inline(always)]
     pub fn most(self) -> f32 {
-        self.shortfall + self.radius
+        greater(self.shortfall, self.surplus) + self.radius
+    }
+
+    /// The length of its segment.
+    #[inline(always)]
+    pub fn span(self) -> f32 {
+        self.shortfall + self.surplus
     }
 }
 
 impl Scene<'_> {
     pub fn has_doubt(self) -> bool {
-        !(self.period.uncertainty.is_empty() && self.period.shortfall.is_empty())
+        let it = self.period;
+        !(it.uncertainty.is_empty() && it.shortfall.is_empty() && it.surplus.is_empty())
     }
 
     /// How far a bus's injection may be off by rounding and its leak.
@@ -63,11 +71,13 @@ impl Scene<'_> {
         let loads = at(&period.uncertainty).unwrap_or(0.0) * twist.size;
         let whole = at(&period.shortfall).unwrap_or(0.0);
         let firm = at(&period.firm_shortfall).map_or(whole, |it| it.min(whole));
-        // The twist turns a shortfall a little, and the sweeps round it.
+        let surplus = at(&period.surplus).unwrap_or(0.0);
+        // The twist turns the segment a little, and the sweeps round it.
         let turned = (twist.value - Complex32::ONE).l1_norm() + 2.0 * self.model.rounding;
         [firm, whole].map(|shortfall| Doubt {
             shortfall,
-            radius: loads + shortfall * turned,
+            surplus,
+            radius: loads + (shortfall + surplus) * turned,
         })
     }
 }

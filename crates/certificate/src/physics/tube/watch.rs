@@ -51,8 +51,8 @@ impl Watched {
 /// A shortfall below a rating lowers its w only as far as it moves its F. Each pair is by kind of [`Doubts`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Relief {
-    /// What reaches its row through branches alone.
-    pub shortfalls: [f32; 2],
+    /// The span from surplus to shortfall that reaches its row through branches alone.
+    pub spans: [f32; 2],
     /// Its row's.
     pub resistance: f32,
     /// How much less forecast error lowers its own w than its node's.

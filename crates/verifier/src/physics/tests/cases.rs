@@ -28,6 +28,7 @@ pub struct Blend {
     pub weights: Vec<f64>,
     pub t: f64,
     /// Every load's error as a share of its greatest, and the share of its shortfall that every plant has.
+    /// Where loads err and plants lack nothing, every bus has its whole surplus.
     pub error: (Complex, f64),
 }
 
@@ -39,10 +40,14 @@ impl Case {
     }
 
     pub fn of(day: Day, seed: u64, mut random: ChaCha8Rng) -> (Self, ChaCha8Rng) {
-        let (period, spread) = (
+        let (mut period, spread) = (
             day.period(0),
             *[1.0, 1.0, 0.3, 0.01].choose(&mut random).unwrap(),
         );
+        if seed % 3 == 1 {
+            let surplus = |it: &Complex| day.forecast_error.solar * it.norm();
+            period.surplus = period.fixed.iter().map(surplus).collect();
+        }
         let swing = *[0.0, 0.1, 1.0].choose(&mut random).unwrap();
         // Each witness leans one way, so that the devices' flows add up.
         let mut near = |from: &[Complex], share: f64| {
@@ -153,6 +158,9 @@ impl Case {
         );
         for (injection, radius) in injections.iter_mut().zip(&self.period.uncertainty) {
             *injection += error.0 * radius;
+        }
+        for (injection, surplus) in injections.iter_mut().zip(&self.period.surplus) {
+            *injection += error.0.norm() * (1.0 - error.1) * surplus;
         }
         newton_at_rest(day, &self.period, &injections, low + t * (high - low))
             .expect("a confirmed blend has a solution")
