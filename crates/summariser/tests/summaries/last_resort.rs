@@ -19,7 +19,7 @@ fn worst(day: &Day, outputs: &[Complex]) -> [f64; 2] {
         for (bus, own) in injections.iter_mut().enumerate() {
             let error =
                 Complex::from_polar(figures.uncertainty[bus], f64::from(step / 2).to_radians());
-            *own += error - figures.shortfall[bus] * f64::from(step % 2);
+            *own += error + [figures.surplus[bus], -figures.shortfall[bus]][step as usize % 2];
         }
         let flow = newton(&day.network, &injections, day.band[0]).unwrap();
         found = [

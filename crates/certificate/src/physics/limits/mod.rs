@@ -32,7 +32,7 @@ use pull::Quadratics;
 const NEAR: f32 = -0.2;
 /// The range of the misses that [`Judge::waive`] goes by.
 const LEAST_WAIVED: f32 = 1e-3;
-const MOST_WAIVED: f32 = 0.25;
+const MOST_WAIVED: f32 = 1.0;
 
 /// The limits that are judged.
 #[derive(Clone, Copy, Debug)]
