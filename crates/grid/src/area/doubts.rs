@@ -89,6 +89,15 @@ impl Doubt {
     }
 }
 
+/// One that can neither give nor draw active power makes no set generous by any of these.
+fn has_power(device: &Device) -> bool {
+    let most = match device.kind.is_weather() {
+        true => device.p_max.min(device.power.re),
+        false => device.p_max.max(-device.p_min),
+    };
+    most.min(device.s_max) > 0.0
+}
+
 type Found = (Doubt, Problem);
 
 impl Area {
@@ -116,7 +125,10 @@ impl Area {
             .map(|it| &it.1.bus)
             .partition(|it| limits::are_real([it.v_min, it.v_max]) == [true; 2]);
         let devices = |doubt: Doubt, is_meant: fn(&Device) -> bool| {
-            let meant = self.devices.iter().filter(|it| is_meant(it));
+            let meant = self
+                .devices
+                .iter()
+                .filter(|it| has_power(it) && is_meant(it));
             doubt.of(DEVICES, meant.map(|it| &it.id))
         };
         let file = &circuit.file;
