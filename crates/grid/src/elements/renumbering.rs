@@ -22,6 +22,9 @@ const COUPLER: f32 = 1e-3;
 /// Voltages within this ratio are one level, as 380 and 400 kV are.
 const NEXT_LEVEL: f64 = 1.2;
 
+/// Ratings were scaled alike if their factors differ by less than this share.
+const SAME_FACTOR: f32 = 1e-3;
+
 /// One file's buses.
 pub(crate) struct Buses {
     all: Vec<Bus>,
@@ -45,6 +48,7 @@ struct Way {
     to: usize,
     /// Hashes of all its figures, and of its impedance alone.
     figures: [u64; 2],
+    rating: Option<f32>,
     is_coupler: bool,
 }
 
@@ -106,6 +110,7 @@ impl Buses {
                     bus.ways.push(Way {
                         to,
                         figures,
+                        rating: branch.rating,
                         is_coupler,
                     });
                 }
@@ -340,27 +345,58 @@ impl Matching<'_> {
     }
 
     /// Whether these buses seem to have moved only because a branch took another's old rating. They keep all else
-    /// under their numbers, and a move would need both a new rating and new loads.
+    /// under their numbers, so a move needs a new rating too. Either a load or the ratings must show that they stayed.
     fn are_only_rerated(&self, moved: &[usize]) -> bool {
         let (then, now) = (self.then, self.now);
         let like_heir = |&old: &usize| {
             self.heir(old).filter(|&new| {
                 let (bus, heir) = (&then.all[old], &now.all[new]);
-                (&bus.name, bus.figures, bus.load) == (&heir.name, heir.figures, heir.load)
+                (&bus.name, bus.figures) == (&heir.name, heir.figures)
                     && then.branches(bus, true) == now.branches(heir, true)
             })
         };
         let Some(heirs) = moved.iter().map(like_heir).collect::<Option<Vec<_>>>() else {
             return false;
         };
-        let moves = Vec::from_iter(moved.iter().filter_map(|&it| Some((it, self.went[it]?))));
         let figures = |file: &Buses, places: &[usize]| {
             let ways = places.iter().flat_map(|&it| &file.all[it].ways);
             ways.map(|it| it.figures[0]).fold(0, u64::wrapping_add)
         };
+        // Only a load that is exactly as it was, and is no other's, says where its bus is.
+        let loaded = |(&old, &heir): (&usize, &usize)| {
+            let (load, mut places) = (then.all[old].load, heirs.iter());
+            let first = places.find(|&&it| now.all[it].load == load)?;
+            let is_sole = !places.any(|&it| now.all[it].load == load);
+            is_sole.then_some(*first == heir)
+        };
+        let have_stayed = Vec::from_iter(moved.iter().zip(&heirs).filter_map(loaded));
         figures(then, moved) != figures(now, &heirs)
-            && moves.iter().all(|it| heirs.contains(&it.1))
-            && (moves.iter()).any(|&(old, new)| then.all[old].load != now.all[new].load)
+            && (moved.iter().filter_map(|&it| self.went[it])).all(|it| heirs.contains(&it))
+            && !have_stayed.contains(&false)
+            && (!have_stayed.is_empty() || self.are_scaled_alike(moved, &heirs))
+    }
+
+    /// Whether all ratings that have changed between these buses and their heirs did so by one factor, as with the season.
+    fn are_scaled_alike(&self, moved: &[usize], heirs: &[usize]) -> bool {
+        let ratings = |file: &Buses, at: usize| {
+            let mark = |it: &Way| {
+                (
+                    file.all[it.to].number,
+                    it.figures[1],
+                    it.rating.unwrap_or(0.0),
+                )
+            };
+            let mut ways = Vec::from_iter(file.all[at].ways.iter().map(mark));
+            ways.sort_by(|a, b| (a.0, a.1).cmp(&(b.0, b.1)).then(a.2.total_cmp(&b.2)));
+            ways.into_iter().map(|it| it.2)
+        };
+        let pairs = (moved.iter().zip(heirs))
+            .flat_map(|(&old, &new)| ratings(self.then, old).zip(ratings(self.now, new)));
+        let factors = Vec::from_iter(pairs.filter(|it| it.0 != it.1).map(|it| it.1 / it.0));
+        factors.len() > 1
+            && factors
+                .iter()
+                .all(|it| (it / factors[0] - 1.0).abs() < SAME_FACTOR)
     }
 }
 

@@ -456,7 +456,11 @@ fn a_branch_may_take_its_twins_old_rating_if_their_buses_can_be_told_apart() {
     for (ratings, [had, has], more, has_stayed) in [
         ([9.0, 8.0], [[1.0, 2.0], [1.0, 2.0]], "", true),
         ([11.0, 10.0], [[1.0, 2.0], [1.0, 2.0]], "", true),
+        ([9.0, 8.0], [[1.0, 2.0], [0.9, 2.0]], "", true),
+        ([9.0, 8.1], [[1.0, 2.0], [0.9, 0.4]], "", true),
+        ([9.0, 8.1], [[1.0; 2]; 2], "", true),
         // The buses have traded numbers, or may have.
+        ([9.0, 8.1], [[1.0, 2.0], [2.0, 1.1]], "", false),
         ([9.0, 8.0], [[1.0, 2.0], [2.0, 1.0]], "", false),
         (
             [9.0, 8.0],
