@@ -270,6 +270,6 @@ pub fn read_table<T>(
     if bytes.trim_ascii().is_empty() {
         return Ok(Some(Vec::new()));
     }
-    let table = Table::parse(&file.to_string_lossy(), &bytes, columns)?;
+    let table = Table::parse_list(&file.to_string_lossy(), &bytes, columns, &[])?;
     table.rows().map(parse).collect::<Result<_, _>>().map(Some)
 }

@@ -73,6 +73,10 @@ pub(crate) struct Meaning {
     pub feeder_taps: bool,
     /// That generation which takes no orders may exceed its forecast by the stated error.
     pub surplus: bool,
+    /// That a spare column which may say whether, when or how much a device counts is refused.
+    pub spare_conditions: bool,
+    /// That a substation's last tap need only lift its busbar a little above the bottom of the band.
+    pub low_lift: bool,
 }
 
 impl Edition {
@@ -105,6 +109,8 @@ impl Edition {
             erring_taps: fifth,
             feeder_taps: fifth,
             surplus: now,
+            spare_conditions: now,
+            low_lift: now,
         }
     }
 }

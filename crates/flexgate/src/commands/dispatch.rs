@@ -38,7 +38,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn read_setpoints(path: &Path, day: &Day) -> anyhow::Result<Vec<[f64; 2]>> {
     let file = path.display().to_string();
-    let table = Table::parse(&file, &grid::read_file(path)?, &["time", "p_mw", "q_mvar"])?;
+    let table = Table::parse_list(
+        &file,
+        &grid::read_file(path)?,
+        &["time", "p_mw", "q_mvar"],
+        &[],
+    )?;
     let mut exchanges = vec![None; day.periods];
     for row in table.rows() {
         let time = row.time("time")?;

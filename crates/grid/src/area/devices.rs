@@ -50,6 +50,10 @@ pub const CONTROL_COLUMNS: [&str; 7] = *RARE_COLUMNS.last_chunk().unwrap();
 /// The shares of a load's P and Q that go with its voltage, and then with the square of that.
 pub const SHARE_COLUMNS: [&str; 4] = *RARE_COLUMNS.last_chunk().unwrap();
 
+pub(super) fn known_columns() -> Vec<&'static str> {
+    [&COLUMNS[..], &RARE_COLUMNS].concat()
+}
+
 /// Adds the file's good rows to `devices`, and the rest to `problems`. Without a circuit, it can
 /// still find every problem but an unknown bus.
 pub(super) fn read(
@@ -71,8 +75,14 @@ pub(super) fn read(
         problems.keep(check_titles(&table, nodes.as_ref()));
         warnings.extend(table.doubtful_titles());
     }
-    if meaning.spare_curves && check_spelling(&table, meaning).is_ok() {
-        warnings.extend(problems.keep(super::spare::check(&table)).flatten());
+    let mut is_header_sound = check_spelling(&table, meaning).is_ok();
+    if meaning.spare_curves && is_header_sound {
+        let ignored = problems.keep(super::spare::check(&table));
+        is_header_sound = ignored.is_some();
+        warnings.extend(ignored.flatten());
+    }
+    if meaning.spare_conditions && is_header_sound {
+        problems.keep(table.check_spare(&known_columns()));
     }
     let has_controls =
         meaning.controls && CONTROL_COLUMNS.iter().any(|it| table.column(it).is_some());
@@ -122,7 +132,7 @@ fn check_titles(table: &Table, nodes: Option<&HashMap<u64, usize>>) -> Result<()
 
 /// Spare columns are harmless and unused ones may be left out, but both at once may be a misspelling.
 fn check_header(table: &Table) -> Result<()> {
-    let known = [&COLUMNS[..], &RARE_COLUMNS].concat();
+    let known = known_columns();
     table.check_distinct(&known)?;
     let missing: Vec<&str> = COLUMNS
         .into_iter()

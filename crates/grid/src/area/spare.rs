@@ -1,10 +1,9 @@
 //! Accounts for the columns of `devices.csv` that nothing reads.
 
 use super::DEVICES;
-use super::devices::{COLUMNS, RARE_COLUMNS};
+use super::devices::known_columns;
 use crate::error::{Problems, quoted, some_of};
 use crate::table::{Row, Table, any_number};
-use crate::text::key;
 use crate::{Curve, Error, Law, Problem, Result};
 
 /// These words say nothing of what a column holds.
@@ -24,14 +23,9 @@ const FILLERS: [&str; 11] = [
 
 /// Refuses each that says how a device sets its own power, and warns of the rest.
 pub(super) fn check(table: &Table) -> Result<Option<Problem>> {
-    let is_spare = |name: &str| {
-        !COLUMNS
-            .iter()
-            .chain(&RARE_COLUMNS)
-            .any(|it| *it == key(name))
-    };
     let (mut ignored, mut problems) = (Vec::new(), Problems::default());
-    for (at, name) in table.names().iter().enumerate().filter(|it| is_spare(it.1)) {
+    for at in table.spare_columns(&known_columns()) {
+        let name = &table.names()[at];
         let filled = || table.rows().filter(|row| is_filled(row.text(at)));
         let meant = match &*gist(name) {
             _ if filled().next().is_none() => continue,

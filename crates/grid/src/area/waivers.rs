@@ -1,12 +1,12 @@
-//! Reads files that were in force under 0.4.0 and are refused today, which must not stop their area.
+//! Reads files that were in force under 0.4.0 or 0.5.0 and are refused today, which must not stop their area.
 
 use super::{Area, AreaFiles, Conditions};
 use crate::{Edition, Error, Meaning, Result, limits};
 
 type Switch = fn(&mut Meaning) -> &mut bool;
 
-/// All that 0.4.0 lacked, and that can refuse files.
-const SWITCHES: [Switch; 12] = [
+/// All that 0.4.0 lacked, and that bears on a day or can refuse files.
+const SWITCHES: [Switch; 14] = [
     |it| &mut it.spare_curves,
     |it| &mut it.curve_slips,
     |it| &mut it.least_outputs,
@@ -19,27 +19,31 @@ const SWITCHES: [Switch; 12] = [
     |it| &mut it.loaded_steps,
     |it| &mut it.feeder_taps,
     |it| &mut it.surplus,
+    |it| &mut it.spare_conditions,
+    |it| &mut it.low_lift,
 ];
 
 impl Area {
-    /// If only 0.4.0 gave the files a day, it waives just what refuses them, and [`Self::misread`] lists that.
+    /// If only those releases gave the files a day, it waives just what refuses them, and [`Self::misread`] lists that.
     pub fn parse_in_force(files: &AreaFiles) -> Result<Self> {
         let today = Self::parse(files);
         if today.as_ref().is_ok_and(|it| it.check_day().is_ok()) {
             return today;
         }
-        let Ok(mut area) = Self::with_day(files, Edition::Fourth.meaning()) else {
-            return today;
-        };
-        let mut lenient = Meaning::default();
-        SWITCHES.iter().for_each(|it| *it(&mut lenient) = false);
         let mut waived = Error {
             problems: Vec::new(),
         };
-        match Self::with_day(files, lenient) {
-            Ok(stricter) => area = stricter,
-            Err(refusal) => waived = refusal,
-        }
+        let earliest = |waived: &mut Error| {
+            let area = Self::with_day(files, Edition::Fourth.meaning()).ok()?;
+            let mut lenient = Meaning::default();
+            SWITCHES.iter().for_each(|it| *it(&mut lenient) = false);
+            let stricter = Self::with_day(files, lenient).map_err(|refusal| *waived = refusal);
+            Some(stricter.unwrap_or(area))
+        };
+        let latest = Self::with_day(files, Edition::Fifth.meaning()).ok();
+        let Some(mut area) = latest.or_else(|| earliest(&mut waived)) else {
+            return today;
+        };
         area.tighten(files, &SWITCHES, &mut waived);
         area.misread = Some(waived);
         Ok(area)

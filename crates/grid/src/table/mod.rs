@@ -5,6 +5,7 @@
 
 mod number;
 mod slips;
+mod spare;
 mod titles;
 mod write;
 

@@ -18,6 +18,7 @@ mod renumbering;
 mod responses;
 mod sample;
 mod settings;
+mod spare;
 mod substation;
 mod supply;
 mod survey;

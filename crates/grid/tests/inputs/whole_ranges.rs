@@ -61,7 +61,7 @@ fn a_spare_column_that_holds_a_curve_is_refused_and_any_other_is_listed() {
         with_column(name, "").day();
     }
     for (name, cell) in [
-        ("open", "8:00 17:30"),
+        ("visits", "8:00 17:30"),
         ("PV", "yes"),
         ("owner", "Mill: east"),
     ] {
@@ -80,6 +80,7 @@ fn files_that_are_newly_refused_stay_in_force_with_a_doubt_and_keep_their_proofs
     let chp = "id,bus,kind,p_mw,p_min_mw,s_mva,q_of_u\na,3,chp,2,2,2.1,1.03:0 1.05:-0.9";
     for sample in [
         with_column("Q(U)", "1.03:0 1.07:-0.6"),
+        with_column("in_service", "False"),
         listing(sample(), chp),
     ] {
         sample.is_refused(&[]);

@@ -11,6 +11,8 @@ use optimiser::Contingency;
 use super::CONTINGENCIES;
 use super::rows::{self, Catalogue, Mention, Named};
 
+pub const COLUMNS: [&str; 3] = ["contingency", "element", "row"];
+
 /// As a name and a row, it stands for each element of a kind, on its own.
 const EACH: &str = "*";
 /// Names go into alarms, which the registry keeps.
@@ -27,8 +29,7 @@ pub struct Contingencies {
 
 impl Contingencies {
     pub fn parse(bytes: &[u8], case: &Case, catalogue: &Catalogue) -> grid::Result<Self> {
-        let table =
-            rows::table_of_elements(CONTINGENCIES, bytes, &["contingency", "element", "row"])?;
+        let table = rows::table_of_elements(CONTINGENCIES, bytes, &COLUMNS)?;
         let (mut it, mut kinds) = (Self::default(), Vec::new());
         for row in table.rows() {
             let (kind, name) = (rows::part(row)?, row.text("contingency"));

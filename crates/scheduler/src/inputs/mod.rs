@@ -3,6 +3,7 @@
 mod contingencies;
 mod day;
 mod dropped;
+mod misread;
 mod origins;
 mod outages;
 mod profiles;
@@ -37,6 +38,7 @@ use units::{Reading, Unit};
 
 pub(crate) const CASE: &str = "transmission.m";
 const INTERFACES: &str = "interfaces.csv";
+const INTERFACE_COLUMNS: [&str; 2] = ["area", "bus"];
 pub(crate) const PROFILES: &str = "profiles.csv";
 pub(crate) const OUTAGES: &str = "outages.csv";
 const LOADS: &str = "loads.csv";
@@ -75,8 +77,8 @@ pub struct Inputs {
     former_sites: sites::Sites,
     units: Vec<Unit>,
     meter: Vec<Reading>,
-    /// Why a new `meter.csv` like this one is refused. One that an earlier release stored stays in force.
-    misread_meter: Option<String>,
+    /// By list, why a new one like it is refused.
+    misread: BTreeMap<&'static str, String>,
     contingencies: Contingencies,
 }
 
@@ -240,8 +242,7 @@ impl Inputs {
                 units::parse(it, case, &catalogue, profiles)
             })?,
             meter: any(bytes(METER), |it| units::meter(it, case, &catalogue))?,
-            misread_meter: bytes(METER)
-                .and_then(|it| Some(units::check_meter(it, case, &catalogue).err()?.to_string())),
+            misread: misread::find(&bytes, case, &catalogue),
             contingencies: any(bytes(CONTINGENCIES), |it| {
                 Contingencies::parse(it, case, &catalogue)
             })?,
@@ -255,7 +256,7 @@ impl Inputs {
 
 fn interfaces(bytes: &[u8], grid: &Transmission) -> grid::Result<BTreeMap<String, Bus>> {
     let mut interfaces = BTreeMap::new();
-    for row in Table::parse(INTERFACES, bytes, &["area", "bus"])?.rows() {
+    for row in Table::parse(INTERFACES, bytes, &INTERFACE_COLUMNS)?.rows() {
         let bus = grid.bus(row.whole_number("bus")?);
         let bus = bus.ok_or_else(|| {
             row.bad_cell("bus", format_args!("which is not a live bus of {CASE}"))

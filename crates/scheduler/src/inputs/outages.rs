@@ -9,6 +9,8 @@ use jiff::Timestamp;
 use super::OUTAGES;
 use super::rows::{self, Catalogue, Mention, Named};
 
+pub const COLUMNS: [&str; 4] = ["element", "row", "from", "until"];
+
 #[derive(Clone)]
 pub struct Outage {
     pub named: Named,
@@ -48,6 +50,6 @@ pub fn parse(bytes: &[u8], catalogue: &Catalogue) -> grid::Result<Vec<Outage>> {
         }
         Ok(Outage { named, during })
     };
-    let table = rows::table_of_elements(OUTAGES, bytes, &["element", "row", "from", "until"])?;
+    let table = rows::table_of_elements(OUTAGES, bytes, &COLUMNS)?;
     table.rows().map(outage).collect()
 }

@@ -8,6 +8,8 @@ use grid::{Error, Forecast};
 
 use super::{CASE, LOADS, PROFILES};
 
+pub const LOAD_COLUMNS: [&str; 2] = ["bus", "profile"];
+
 /// The profile of every bus that has no other.
 pub const LOAD: &str = "load";
 
@@ -47,7 +49,7 @@ pub fn loads(
 ) -> grid::Result<Vec<Option<String>>> {
     let rows: HashMap<_, _> = case.buses.iter().map(|bus| bus.id).zip(0..).collect();
     let mut profiles = vec![None; case.buses.len()];
-    for row in Table::parse(LOADS, bytes, &["bus", "profile"])?.rows() {
+    for row in Table::parse(LOADS, bytes, &LOAD_COLUMNS)?.rows() {
         let bus: &usize = (rows.get(&row.whole_number("bus")?))
             .ok_or_else(|| row.bad_cell("bus", format_args!("which is not a bus of {CASE}")))?;
         let profile = in_cell(row, "profile", forecast)?.ok_or_else(|| {

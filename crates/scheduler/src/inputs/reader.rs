@@ -8,9 +8,7 @@ use jiff::Timestamp;
 use protocol::calls::MAX_MESSAGE_BYTES;
 
 use super::profiles::LOAD;
-use super::{
-    CASE, CONTINGENCIES, FILES, INTERFACES, Inputs, LOADS, METER, OUTAGES, PROFILES, UNITS,
-};
+use super::{CASE, CONTINGENCIES, FILES, INTERFACES, Inputs, LOADS, OUTAGES, PROFILES, UNITS};
 use crate::alarms::{Alarm, some_of};
 
 /// The files that change together go to the registry in one message.
@@ -53,12 +51,12 @@ impl InputReader {
 
     /// Each way in which these inputs may give a schedule that looks better than it is, or none.
     pub fn doubts(&self, inputs: &Inputs) -> Vec<Alarm> {
-        let mut alarms = Vec::from_iter(
-            inputs
-                .misread_meter
-                .clone()
-                .map(|it| Alarm::notice("misread", it)),
-        );
+        let misread = inputs
+            .misread
+            .values()
+            .cloned()
+            .reduce(|all, it| all + "; " + &it);
+        let mut alarms = Vec::from_iter(misread.map(|it| Alarm::notice("misread", it)));
         let lines = (inputs.grid.case().branches.iter()).filter(|it| it.in_service);
         let (all, unrated) = (
             lines.clone().count(),
@@ -131,8 +129,8 @@ impl Reader for InputReader {
 
     fn admit(&self, name: &str, inputs: &Inputs, before: Option<&Inputs>) -> Result<(), String> {
         let shares = |it: &Inputs| it.check_shares(self.start);
+        inputs.misread.get(name).cloned().map_or(Ok(()), Err)?;
         match name {
-            METER => inputs.misread_meter.clone().map_or(Ok(()), Err),
             PROFILES => shares(inputs),
             UNITS | LOADS if before.map(shares) != Some(shares(inputs)) => shares(inputs),
             _ => Ok(()),

@@ -247,6 +247,46 @@ fn a_reading_above_the_header_is_refused_unless_it_is_in_force() {
 }
 
 #[test]
+fn so_is_any_list_with_a_column_that_may_say_whether_or_how_much_a_row_counts() {
+    let units = "generator,limit_profile,floor_profile,ramp_mw,response";
+    for (name, header, row, [spare, cell]) in [
+        (INTERFACES, "area,bus", "a,2", ["max_mw", "5"]),
+        (
+            OUTAGES,
+            "element,row,from,until",
+            "branch,1,,",
+            ["status", "cancelled"],
+        ),
+        (UNITS, units, "1,,,,", ["plan_profile", "market"]),
+        (
+            METER,
+            "time,generator,p_mw",
+            "2027-06-01T11:50:00Z,1,7",
+            ["valid", "0"],
+        ),
+        (
+            CONTINGENCIES,
+            "contingency,element,row",
+            "c,branch,1",
+            ["enabled", "no"],
+        ),
+    ] {
+        let stored = |spare: &str| {
+            let list = format!("{header},{spare}\n{row},{cell}");
+            let files = with(files(&[TO_TWO, TO_THREE], "a,2", ""), name, &list);
+            reader().parse(&files, None).unwrap()
+        };
+        let refusal = reader().admit(name, &stored(spare), None).unwrap_err();
+        assert!(
+            refusal.contains(name) && refusal.contains(spare),
+            "{refusal}"
+        );
+        assert_eq!(reader().doubts(&stored(spare)).len(), 1);
+        assert_eq!(reader().admit(name, &stored("note"), None), Ok(()));
+    }
+}
+
+#[test]
 fn a_list_that_follows_a_refused_case_waits_for_it_and_no_other_does() {
     let weak = |branch: &str, mva| branch.replace("0.1 0 90", &format!("0.3 0 {mva}"));
     let first = files(&[&weak(TO_TWO, 60), TO_THREE], "a,2", "branch,bus:1-2,,");

@@ -10,9 +10,9 @@ use jiff::{SignedDuration, Timestamp};
 use super::rows::{Catalogue, Mention, Named};
 use super::{METER, UNITS, profiles};
 
-const COLUMNS: [&str; 4] = ["floor_profile", "limit_profile", "ramp_mw", "response"];
+pub const COLUMNS: [&str; 4] = ["floor_profile", "limit_profile", "ramp_mw", "response"];
 
-const METER_COLUMNS: [&str; 3] = ["time", "generator", "p_mw"];
+pub const METER_COLUMNS: [&str; 3] = ["time", "generator", "p_mw"];
 
 /// No plant passes its output limits by more than their own size, and these MW.
 const METER_MARGIN_MW: f64 = 50.0;
