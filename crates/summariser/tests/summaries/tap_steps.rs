@@ -25,6 +25,8 @@ struct Substation {
     capacitor_mvar: f64,
     /// None if the file doesn't say.
     step: Option<f64>,
+    /// A further row of devices.
+    other: &'static str,
 }
 
 const SPLIT: Substation = Substation {
@@ -32,6 +34,7 @@ const SPLIT: Substation = Substation {
     batteries: [1, 2],
     capacitor_mvar: 0.0,
     step: Some(STEP),
+    other: "",
 };
 /// A battery on the high side shares the exchange too.
 const HIGH_SIDE: Substation = Substation {
@@ -85,8 +88,9 @@ impl Substation {
             network: network.into(),
             devices: Some(
                 format!(
-                    "id,bus,kind,p_mw,q_mvar,s_mva,e_mwh,soc\n\
-                     one,{one},battery,60,60,60,320,0.5\nother,{other},battery,60,60,60,320,0.5"
+                    "id,bus,kind,p_mw,q_mvar,s_mva,e_mwh,soc,q_of_u,const_z_q\n\
+                     one,{one},battery,60,60,60,320,0.5,,\nother,{other},battery,60,60,60,320,0.5,,\n{}",
+                    self.other
                 )
                 .into(),
             ),
@@ -96,17 +100,17 @@ impl Substation {
         area.day(&Conditions::new(area.forecast.start, 1)).unwrap()
     }
 
-    /// The widest gap between the supplies that two taps serve, if bus 1's battery gives these
+    /// The widest gap between the supplies that two taps serve, or below the last tap's, if bus 1's battery gives these
     /// outputs at the band's ends, per unit.
     fn gap(self, given: [Complex; 2]) -> f64 {
         let supply = |tap: i32, end: usize| {
             let v = BAND[end];
             let drawn = -100.0 * given[end] - Complex::I * self.capacitor_mvar * v * v;
             let drop = Complex::I * 0.18 / RATINGS_MVA[0] * drawn.conj() / v;
-            (1.0 + STEP * f64::from(tap)) * (v + drop).norm()
+            (1.0 + self.step.unwrap() * f64::from(tap)) * (v + drop).norm()
         };
         let gap = |tap| supply(tap + 1, 0).min(SUPPLY[1]) - supply(tap, 1).max(SUPPLY[0]);
-        (-9..9).map(gap).fold(f64::MIN, f64::max)
+        (-9..9).map(gap).fold(supply(-9, 0) - SUPPLY[0], f64::max)
     }
 
     /// For exchanges on the set's edge, the gap under the outputs that `dispatch` gives.
@@ -141,6 +145,29 @@ fn no_step_jumps_over_the_band_where_the_exchange_is_shared() {
         for gap in substation.gaps(&certified(&substation.day())) {
             assert!(gap.as_ref().is_ok_and(|it| *it <= 1e-5), "{gap:?}");
         }
+    }
+}
+
+/// From the lowest supply, its last tap lifts an idle busbar to 1.007 pu. That is short of the band's top.
+#[test]
+fn the_last_tap_need_only_reach_the_bottom_of_the_band() {
+    let beside = |other| Substation { other, ..SPLIT };
+    let responding = [
+        beside("reactor,2,load,0,8,,,,,1"),
+        beside("roofs,2,load,-6,0,,,,0.98:-2 1.02:2,"),
+    ];
+    for substation in [SPLIT, HIGH_SIDE, SOLE].into_iter().chain(responding) {
+        let substation = Substation {
+            step: Some(0.00625),
+            ..substation
+        };
+        let gaps = substation.gaps(&certified(&substation.day()));
+        let widest = gaps
+            .into_iter()
+            .map(Result::unwrap)
+            .fold(f64::MIN, f64::max);
+        // The set gives up less than half of the band, and no output goes beyond the tap.
+        assert!((-0.01..=0.0).contains(&widest), "{widest}");
     }
 }
 

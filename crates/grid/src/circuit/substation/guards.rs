@@ -13,6 +13,8 @@ const ROUNDING: f64 = 1e-9;
 const MOST_POSITIONS: f64 = 128.0;
 /// About the most reactive power that the network behind a busbar loses at its rating, as a share of that.
 const LOSS_SHARE: f64 = 0.1;
+/// The last tap leaves room for a busbar to draw this share of its rating more at the bottom of the band than at the top.
+const SPARE_SHARE: f64 = 0.025;
 
 /// One or two discs that the current into a busbar must keep.
 pub(super) struct Guard {
@@ -178,6 +180,16 @@ impl<'a> Positions<'a> {
             fixed: drop * susceptance.max(0.0),
             per_square: drop * LOSS_SHARE / self.most.min(MOST_DROP / impedance),
         };
+    }
+
+    /// The voltage to which the last tap must lift the busbar, while that draws what it does at the top of the band.
+    /// The bottom would do if it drew the same there. `None` unless [`Travel`] judges what it does draw.
+    pub fn least_lift(&self) -> Option<f64> {
+        let impedance = (self.saved.b / self.saved.a).norm();
+        let current = self.most.min(MOST_DROP / impedance);
+        let swing = self.swing.fixed + self.swing.per_square * current * current;
+        (self.runs.iter().all(|it| is_whole(it)))
+            .then(|| self.regulation.band[0] + swing + SPARE_SHARE * impedance * current)
     }
 
     pub fn travel(&self, is_shared: bool) -> Travel {

@@ -182,6 +182,8 @@ impl Scene<'_> {
                         ([Complex::ZERO; 2], it.limits.map(|it| it + coupler.limit));
                 }
             }
+            let least_lift = positions.least_lift().filter(|_| circuit.meaning.low_lift);
+            let lifted = least_lift.map_or(lifted, |it| it.min(lifted));
             let (mut guards, busbar) = (positions.guards(kept, lifted), bank[0].ends[1]);
             if sections.len() > 1 {
                 substation
