@@ -101,6 +101,8 @@ impl<'a> Thin<'a> {
         let mut nudge = ROUNDED * FREE_NUDGE_MVA;
         let enough = ENOUGH_LENGTH * length(retreat::span(traced));
         let worth = |length: f64, nudge: f64| length - WORTH_TOLERATING * nudge;
+        // Then only the proof's own error calls for a tolerance, and shrinking the set cures the sag as ever.
+        let is_steady = ROOM_FOR_SWING * swing < FREE_NUDGE_MVA;
         let mut best: Option<(f64, i32, Attempt)> = None;
         loop {
             let is_enough =
@@ -110,6 +112,7 @@ impl<'a> Thin<'a> {
                 // The traced rings may hold the exchange better than any hub, by using more energy.
                 _ if nudge <= swing => 0,
                 true => LAST_RUNG,
+                false if is_steady => LAST_RUNG,
                 false => TOLERANT_RUNG,
             };
             let on_rung = |rung| {
@@ -117,7 +120,7 @@ impl<'a> Thin<'a> {
                 let sketch = nudged(scribe, traced, hub, nudge, rung);
                 let least_width = LEAST_WIDTH * (nudge - length(hub.swing));
                 // The walls of a set that sags too far cross, and leave a stump that is wide enough.
-                let least_length = match nudge < FREE_NUDGE_MVA {
+                let least_length = match nudge < FREE_NUDGE_MVA || is_steady {
                     true => LEAST_LENGTH * length(retreat::span(&sketch)),
                     false => 0.0,
                 };
@@ -141,7 +144,7 @@ impl<'a> Thin<'a> {
             }
             let next = (2.0 * nudge).max(ROOM_FOR_SWING * swing).min(most);
             // Only a swing may buy length with a tolerance: rounding alone must keep its own small.
-            let is_last = nudge >= most || nudge.min(ROOM_FOR_SWING * swing) < FREE_NUDGE_MVA;
+            let is_last = nudge >= most || nudge < FREE_NUDGE_MVA || is_steady;
             if let Some((_, rung, mut attempt)) =
                 best.take_if(|it| is_last || it.0 >= worth(enough, next))
             {

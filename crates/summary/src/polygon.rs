@@ -42,6 +42,25 @@ impl Polygon {
         Self(square.map(|(p, q)| Complex::new(p, q)).to_vec()).cut(sides)
     }
 
+    /// The convex hull of some points.
+    pub fn hull(mut points: Vec<Complex>) -> Self {
+        points.sort_by(|a, b| a.re.total_cmp(&b.re).then(a.im.total_cmp(&b.im)));
+        let mut corners = Vec::new();
+        for _ in 0..2 {
+            let first = corners.len();
+            for &point in &points {
+                while let [.., before, last] = corners[first..]
+                    && cross(last - before, point - last) <= 0.0
+                {
+                    corners.pop();
+                }
+                corners.push(point);
+            }
+            points.reverse();
+        }
+        Self(corners)
+    }
+
     /// Its points with `normal · point <= bound` for every side.
     #[must_use]
     pub fn cut(mut self, sides: impl IntoIterator<Item = (Complex, f64)>) -> Self {

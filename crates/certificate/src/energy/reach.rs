@@ -6,12 +6,10 @@
 
 use std::array::from_fn;
 
-use grid::Complex;
-
 use super::accounts::Entry;
 use super::{Accounts, MOST_CLASSES, MOST_POLES, PerClass, PerPole};
 use crate::Facet;
-use crate::polygon::{Polygon, cross};
+use crate::polygon::Polygon;
 
 /// A period that can have this much `energy_use` has next to nothing more to gain.
 const ENOUGH_USE: f64 = 0.9;
@@ -90,7 +88,7 @@ pub fn errors(accounts: &Accounts, offers: &[Offer]) -> Option<Vec<f64>> {
                 }
             }
         }
-        let reach = hull(corners);
+        let reach = Polygon::hull(corners);
         let distances = offer.outer.0.iter().map(|&corner| reach.distance(corner));
         (!reach.0.is_empty()).then(|| distances.fold(0.0, f64::max))
     };
@@ -275,23 +273,4 @@ fn steered(accounts: &Accounts, offers: &[Offer], idle: &[Stance]) -> Vec<Stance
         stance
     };
     accounts.entries.iter().enumerate().map(steer).collect()
-}
-
-/// The convex hull of some points.
-fn hull(mut points: Vec<Complex>) -> Polygon {
-    points.sort_by(|a, b| a.re.total_cmp(&b.re).then(a.im.total_cmp(&b.im)));
-    let mut corners = Vec::new();
-    for _ in 0..2 {
-        let first = corners.len();
-        for &point in &points {
-            while let [.., before, last] = corners[first..]
-                && cross(last - before, point - last) <= 0.0
-            {
-                corners.pop();
-            }
-            corners.push(point);
-        }
-        points.reverse();
-    }
-    Polygon(corners)
 }

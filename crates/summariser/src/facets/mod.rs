@@ -46,6 +46,8 @@ const FINEST: f64 = 1.0 / 4096.0;
 
 /// A set whose area is a smaller share of its squared radius is a sliver.
 const SLIVER: f64 = 0.01;
+/// One with less than this may be a crescent. An ellipse of this fullness is 60 times as long as it is wide.
+const SLENDER: f64 = 0.2;
 
 /// What an assignment of cells to faces looks after.
 #[derive(Clone, Copy, PartialEq)]
@@ -59,6 +61,9 @@ enum Care {
     /// The same, with each cut measured against the set's extent that way. Otherwise a sliver's
     /// whole width is cheaper to give up than a facet at its end.
     Width,
+    /// [`Self::Winding`] with only the walls of the boundary's convex hull. Losses bend a slender set into a crescent.
+    /// Each wall of its hollow side is cheap alone, but together they leave a stump at one tip.
+    Hull,
 }
 
 pub struct Chosen {
@@ -74,28 +79,34 @@ pub struct Chosen {
 pub fn choose(triangulation: &Triangulation, enough: f64, strain: Strain) -> Option<Chosen> {
     let shape = Shape::new(triangulation)?;
     let mut best: Option<Chosen> = None;
+    let choose = |care| {
+        let (facets, reach) = assign(triangulation, &shape, care, strain)?;
+        triangulation.supports(&facets).ok()?;
+        Some(Chosen {
+            least_use: least_use(triangulation, &facets)?,
+            facets,
+            reach,
+        })
+    };
     let first = (shape.fullness < SLIVER).then_some(Care::Width);
     for care in first
         .into_iter()
         .chain([Care::Reach, Care::Ground, Care::Winding])
     {
-        let facets = assign(triangulation, &shape, care, strain)
-            .filter(|(facets, _)| triangulation.supports(facets).is_ok());
-        if let Some((facets, reach)) = facets
-            && let Some(least) = least_use(triangulation, &facets)
-            && best.as_ref().is_none_or(|best| least < best.least_use)
+        if let Some(own) = choose(care)
+            && best.as_ref().is_none_or(|it| own.least_use < it.least_use)
+            && best.insert(own).least_use <= enough
         {
-            best = Some(Chosen {
-                facets,
-                least_use: least,
-                reach,
-            });
-            if least <= enough {
-                break;
-            }
+            break;
         }
     }
-    best
+    let is_larger = |own: &Chosen| {
+        best.as_ref().is_none_or(|it| {
+            own.least_use <= it.least_use.max(enough) && own.reach.area() > it.reach.area()
+        })
+    };
+    let by_hull = (shape.fullness < SLENDER).then(|| choose(Care::Hull));
+    by_hull.flatten().filter(is_larger).or(best)
 }
 
 fn assign(
@@ -108,7 +119,7 @@ fn assign(
         Care::Reach if strain.is_any() => (shape.fullness, STRAINED_GROUND_WEIGHT),
         Care::Reach => (shape.fullness, 0.0),
         Care::Ground => (0.1 * shape.fullness, GROUND_WEIGHT),
-        Care::Winding | Care::Width => (FINEST, GROUND_WEIGHT),
+        Care::Winding | Care::Width | Care::Hull => (FINEST, GROUND_WEIGHT),
     };
     let lattice = Lattice::new(shape.radius, fineness.clamp(FINEST, 1.0));
     let mut weights = Weights {
@@ -118,7 +129,10 @@ fn assign(
         is_relative: care == Care::Width,
     };
     let wall = |normal| Face::new(lattice.plane(normal, 0.0), WALL_WORTH * shape.radius);
-    let walls = shape.walls().map(wall).collect();
+    let walls = match care {
+        Care::Hull => shape.hull_walls().into_iter().map(wall).collect(),
+        _ => shape.walls().map(wall).collect(),
+    };
     let mut faces = charge(
         triangulation,
         shape,
@@ -155,7 +169,7 @@ fn assign(
     })?;
 
     let faces = match care {
-        Care::Width => faces,
+        Care::Width | Care::Hull => faces,
         _ => lean(triangulation, shape, lattice, faces),
     };
     let share = face::given_share(triangulation, &shape.outline, strain);

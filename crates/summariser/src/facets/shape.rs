@@ -1,6 +1,6 @@
 //! A triangulation's outline, and the planes of its own cells, which are the ones worth trying as facets.
 
-use certificate::polygon::{cross, dot};
+use certificate::polygon::{Polygon, cross, dot};
 use certificate::{Cell, Corner, Triangulation};
 use grid::Complex;
 
@@ -74,6 +74,18 @@ impl<'a> Shape<'a> {
             outward(inner(inner(slots.map(|k| self.exchanges[usize::from(k)]))))
         });
         normals.filter(|normal| *normal != Complex::ZERO)
+    }
+
+    /// The outward normals of the convex hull of the boundary.
+    pub fn hull_walls(&self) -> Vec<Complex> {
+        let corner = |edge: &Cell| self.exchanges[usize::from(edge.corners[0])];
+        let Polygon(hull) = Polygon::hull(self.boundary.iter().map(corner).collect());
+        let heads = hull.iter().cycle().skip(1);
+        let normals = hull
+            .iter()
+            .zip(heads)
+            .map(|(tail, head)| (tail - head) * Complex::I);
+        normals.filter(|it| *it != Complex::ZERO).collect()
     }
 
     /// Half of how far its outline reaches from side to side along a normal.
