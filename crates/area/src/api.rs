@@ -12,34 +12,30 @@ use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Sse};
 use axum::routing::get;
 use axum::{Json, Router};
-use inbox::Inbox;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio_stream::wrappers::WatchStream;
 use tokio_stream::{Stream, StreamExt};
 
-use crate::station::{HEADER, Reader, Station};
+use crate::station::{HEADER, Station};
 use crate::{Config, Status};
 
 /// Starts the listeners that the config asks for.
-pub async fn start(
-    config: &Config,
-    station: &Arc<Station>,
-    inbox: Arc<Inbox<Reader>>,
-) -> anyhow::Result<()> {
+pub async fn start(config: &Config, station: &Arc<Station>) -> anyhow::Result<()> {
     if let Some(address) = config.listen {
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("can't listen on {address}"))?;
-        let token = inbox::api::token(&config.state).context("can't keep the API's token")?;
+        let token = documents::api::token(&config.state).context("can't keep the API's token")?;
         let routes = Router::new()
             .route("/status", get(status))
             .route("/schedule", get(schedule))
             .route("/running", get(running))
             .route("/events", get(events))
             .with_state(station.clone());
-        inbox::api::keep_token(&config.state, &token);
-        tokio::spawn(async move { inbox::api::serve(listener, &token, inbox, routes).await });
+        documents::api::keep_token(&config.state, &token);
+        let inlet = station.inlet().clone();
+        tokio::spawn(async move { documents::api::serve(listener, &token, inlet, routes).await });
     }
     if let Some(address) = config.metrics {
         serve_metrics(address, station.clone()).await?;

@@ -22,9 +22,9 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use disk::RealDisk;
+use documents::Kept;
 use futures::FutureExt;
 use grid::Day;
-use inbox::Inbox;
 use ledger::AreaView;
 use protocol::pair::{LOCAL, Link, Listener};
 use protocol::{Client, Role};
@@ -39,7 +39,7 @@ pub use enrolment::{first_fallback, limits, terms};
 pub use operator::{CONFIG, areas_in, configs_at, run_all};
 pub use os::SOLVER_THREAD;
 use station::{Remote, Share, Station, Surroundings};
-pub use station::{telecontrol, with_lists};
+pub use station::{files_in_force, telecontrol, with_lists};
 pub use status::{Alarm, Reported, Saved, Status, status_path};
 pub use turns::pass_over;
 
@@ -128,15 +128,8 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
     }
     RealDisk::open(&outputs)?;
     let (disk, share) = (around.disk.clone(), Share::take(&outputs)?);
-    let open = |reader| Inbox::open(&config.folder, &config.state, reader);
-    let (station, jobs, inbox) = Station::new(area, config, around, open);
-    let report_unsaved = async {
-        let mut unsaved = inbox.unsaved();
-        loop {
-            agent::Site::fault(&station, "inputs", unsaved.borrow_and_update().clone());
-            unsaved.changed().await?;
-        }
-    };
+    let kept = Kept::open(Arc::new(RealDisk::open(&config.folder)?)).await?;
+    let (station, jobs) = Station::new(area, config, around, kept);
     let fill_depot = async {
         if let Some(mut depot) = depot {
             let own = Arc::downgrade(&station);
@@ -154,7 +147,7 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
         }
         std::future::pending().await
     };
-    let counter = telecontrol::Counter::new(station.clone(), inbox.clone());
+    let counter = telecontrol::Counter::new(station.clone());
     let answer_other = async {
         match &door {
             Some((link, listener, peer)) => tokio::select! {
@@ -165,17 +158,14 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
         }
     };
     let work = async {
-        api::start(config, &station, inbox.clone()).await?;
+        api::start(config, &station).await?;
         tokio::select! {
             Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
             never = station.run(jobs, client) => match never {},
             never = station.probe_outputs() => match never {},
             never = answer_other => match never {},
             never = counter.serve_locally() => match never {},
-            stop = report_unsaved => stop,
-            stop = station::Displaced::keep_beside(&config.folder, inbox.subscribe()) => stop,
             stop = fill_depot => stop,
-            cause = inbox.failed() => Err(anyhow!(cause)),
         }
     };
     let stopped = AssertUnwindSafe(work).catch_unwind().await;

@@ -14,6 +14,8 @@ use summary::{Digest, Quality};
 pub(crate) const OUTPUTS: &str = "outputs";
 /// Listed with the refused files while the registry refuses the newest reading.
 pub(crate) const FALLBACK: &str = "fallback";
+/// What an operator must change after an upgrade.
+pub(crate) const UPGRADE: &str = "upgrade";
 /// The files leave some limit open.
 pub(crate) const GENEROUS: &str = ledger::AreaStatus::GENEROUS;
 /// The plain outputs may break a limit within the band.
@@ -21,6 +23,8 @@ pub(crate) const UNSAFE_BAND: &str = "unsafe_band";
 /// What the registry finds wrong with the plant. This warning and those below fail its health.
 pub(crate) const PLANT: &str = "plant";
 pub(crate) const CUT_OFF: &str = "registry";
+/// A sender's numbers have fallen, or it has used one twice.
+pub(crate) const REVISIONS: &str = "revisions";
 /// The two copies are not in step.
 pub(crate) const STANDBY: &str = ledger::AreaStatus::STANDBY;
 /// A second copy waits, and has no link to this one.
@@ -43,7 +47,7 @@ pub struct Status {
     pub waiting: Option<String>,
     /// The [`grid::AreaFiles::digest`] of the files that `saved` and `uncertified` answer.
     pub files: Option<Digest>,
-    /// The digest of the `charge.csv` that they answer.
+    /// The digest of the highest `charge.csv` that they answer.
     pub readings: Option<Digest>,
     /// The last cycle whose outputs are all written.
     pub followed: Option<u64>,
@@ -160,7 +164,7 @@ impl Status {
         let kept = danger
             .into_iter()
             .chain(
-                [UNSAFE_BAND, STANDBY, TWIN, GENEROUS]
+                [UNSAFE_BAND, REVISIONS, STANDBY, TWIN, GENEROUS]
                     .into_iter()
                     .filter_map(warning),
             )

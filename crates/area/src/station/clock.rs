@@ -10,8 +10,6 @@ use serde::{Deserialize, Serialize};
 
 /// Clocks that are nearer than this agree.
 pub const TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
-/// The share by which a boot clock may run fast or slow.
-const DRIFT: f64 = 1e-4;
 
 /// One look at the machine's clocks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,12 +29,6 @@ impl Now {
             wall: protocol::clock::now(),
             files: SystemTime::now(),
         }
-    }
-
-    /// What the boot clock said at a time that files were stamped with, if nothing has jumped since.
-    pub fn on_boot_clock(self, stamp: SystemTime) -> SignedDuration {
-        let age = self.files.duration_since(stamp).unwrap_or_default();
-        signed(self.steady) - signed(age)
     }
 
     /// When the machine would say that it booted. Only a jump of its clock moves that.
@@ -79,55 +71,6 @@ impl Answers {
     pub fn lag(&self) -> Option<SignedDuration> {
         let shared = self.lags().filter(|it| 2 * self.votes(*it) > self.replicas);
         shared.min_by_key(|it| it.abs())
-    }
-
-    /// They take in every replica that agrees. Any two majorities share one, so two machines' bounds can
-    /// be compared though the replicas' clocks differ a little.
-    pub fn bounds(&self, now: Now) -> Option<Bounds> {
-        let (lag, took) = (self.lag()?, now.steady.saturating_sub(self.asked.steady));
-        let times = (self.times.iter()).filter(|it| agree(it.duration_since(self.asked.wall), lag));
-        let between = [*times.clone().min()?, *times.max()? + took];
-        let bounds = Bounds { at: now, between };
-        bounds.still_hold(self.asked).then_some(bounds)
-    }
-}
-
-/// The earliest and the latest that the registry's time was `at` some moment. A [`Clock`] is steadier, but
-/// may be seconds off.
-#[derive(Clone, Copy)]
-pub struct Bounds {
-    at: Now,
-    between: [Timestamp; 2],
-}
-
-impl Bounds {
-    fn jump(&self, now: Now) -> SignedDuration {
-        now.origin().duration_since(self.at.origin())
-    }
-
-    /// The same for when the boot clock said `steady`. A jump of the machine's clock since may be real or not.
-    pub fn at(&self, steady: SignedDuration, now: Now) -> [Timestamp; 2] {
-        let (since, jump) = (steady - signed(self.at.steady), self.jump(now));
-        let drift = since.abs().mul_f64(DRIFT);
-        [
-            self.between[0] + (since + jump.min(SignedDuration::ZERO) - drift),
-            self.between[1] + (since + jump.max(SignedDuration::ZERO) + drift),
-        ]
-    }
-
-    /// Nothing that has happened is rightly dated after this, on any machine.
-    pub fn latest(&self, now: Now) -> Timestamp {
-        self.at(signed(now.steady), now)[1] + TOLERANCE
-    }
-
-    pub fn still_hold(&self, now: Now) -> bool {
-        self.jump(now).abs() <= TOLERANCE
-    }
-
-    /// Whether the machine's own clock is right.
-    pub fn bear_out(&self, now: Now) -> bool {
-        let [time, _] = self.at(signed(now.steady), now);
-        time.duration_since(now.wall).abs() <= TOLERANCE
     }
 }
 
@@ -214,11 +157,6 @@ impl Clock {
             None => lag.map(|_| Duration::ZERO),
         };
         Some(shift)
-    }
-
-    /// When a file came that has this stamp.
-    pub fn date(&self, stamp: SystemTime, now: Now) -> Timestamp {
-        self.time(now) - self.sighting(stamp, now).first_age()
     }
 
     pub fn sighting(&self, delivered: SystemTime, now: Now) -> Sighting {

@@ -2,7 +2,6 @@
 //! disk or a long day holds up no withdrawal.
 
 use std::convert::Infallible;
-use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use protocol::Client;
 use tokio::time::{sleep, timeout};
 
 use super::clock::{Answers, Moment};
-use super::inputs::{FORECAST, Switch, TIE_SWITCHES};
+use super::inputs::Switch;
 use super::outputs::Writing;
 use super::record::Entry;
 use super::state::{Event, Job, Sending, TICK};
@@ -32,6 +31,7 @@ impl Station {
         tokio::select! {
             biased;
             never = self.keep_stepping() => never,
+            never = self.keep_taking_in() => never,
             never = self.do_jobs(jobs, client) => never,
             never = self.keep_time(client) => never,
             never = self.keep_confirming(client) => never,
@@ -151,26 +151,19 @@ impl Station {
             }
             Job::Save(entries, record) => {
                 self.pair.iter().for_each(|it| it.note(&entries, &record));
-                // A start takes the saved forecast to be no older than the record's rows.
-                if entries.iter().any(|it| matches!(it, Entry::Sheets(_))) {
-                    self.folder.save();
+                // The active copy's gateway is the standby's only source of these.
+                let is_waiting = self.status.borrow().waiting.is_some();
+                for entry in entries.iter().filter(|_| is_waiting) {
+                    if let Entry::MeterSamples(rows, _) = entry {
+                        self.meter_log.add_samples(rows);
+                    }
                 }
                 let saved = lock(&self.journal).save(&*self.around.disk, entries, &record);
-                let forecast = record.recall.forecast().filter(|_| saved.is_ok());
                 self.post
                     .send(Event::Saved(saved.map_err(|it| it.to_string())));
-                if let Some(forecast) = forecast {
-                    self.folder.tether(FORECAST, forecast);
-                }
                 self.past.note_orders(&record);
             }
-            Job::Receipt { others, all } => {
-                match super::receipts::file(&self.config.folder, &others) {
-                    Ok(()) => self.past.keep_switches(Vec::new()),
-                    Err(_) => self.past.keep_switches(all),
-                }
-            }
-            Job::JudgeAgain => self.folder.clone().reconsider(),
+            Job::JudgeAgain => self.judge(),
             Job::AskTime | Job::Switch(_) => unreachable!("it needs the registry"),
         }
     }
@@ -211,11 +204,6 @@ impl Station {
     }
 
     async fn send_switch(self: &Arc<Self>, client: &Client, sending: Sending) {
-        // Its sender may have synced nothing, and a blank file would stop the area. But the neighbour
-        // must hear of the switch, whatever the disk does.
-        let sync =
-            |station: &Self| File::open(station.config.folder.join(TIE_SWITCHES))?.sync_all();
-        _ = timeout(TICK, self.on_disk(sync)).await;
         let is_void = |tie: &_| sending.is_void(&lock(&self.queued_switches), &self.area, tie);
         let send = async {
             let Switch {

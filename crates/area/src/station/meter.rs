@@ -3,7 +3,6 @@
 //! A reading is declared whole, with each tie section's load beside it. Only the registry knows
 //! every switch, so it alone says which sections the reading holds.
 
-use std::cell::OnceCell;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -12,8 +11,8 @@ use ledger::Fallback;
 use tokio::time::sleep;
 
 use super::Station;
-use super::inputs::{self, Inputs, METER, Reading};
-use super::state::{Event, State, TICK};
+use super::inputs::{Inputs, METER, Reading};
+use super::state::{Event, TICK};
 use crate::agent::{Setting, Site, watch_disk};
 use crate::turns::Urgency;
 
@@ -61,15 +60,11 @@ impl Station {
         if self.horizon.borrow().cycle.is_none() {
             self.post.send(Event::Opened(setting.clone().into()));
             self.step(|_| ());
-            self.folder.clone().reconsider();
+            self.judge();
         }
-        let (revision, start) = (self.step(State::revision), setting.start);
-        let (inputs, own_rows) = (revision.value.as_deref().ok(), OnceCell::new());
+        let (revision, rows) = self.step(|it| (it.revision(), it.meter_rows()));
         // An area with no valid model is on fallback, so its meter matters all the more.
-        let rows = inputs.map_or_else(
-            || own_rows.get_or_init(|| inputs::meter(&revision.files).unwrap_or_default()),
-            |inputs| &inputs.meter,
-        );
+        let (inputs, rows, start) = (revision.value.as_deref().ok(), &rows, setting.start);
         let arrivals = self.horizon.borrow().clone().at(self.now());
         let reading = arrivals.reading(rows, inputs, start);
         let cause = reading.clone().err().filter(|_| !rows.is_empty());

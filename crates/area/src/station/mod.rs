@@ -1,19 +1,18 @@
 //! A real area: its input folder, its solver and its outputs.
 //!
-//! [`state`] makes every decision. A [`Station`] only brings it events, from the inbox and the agent, and
+//! [`state`] makes every decision. A [`Station`] only brings it events, from its documents and the agent, and
 //! carries out its commands.
 
 mod clock;
-mod confirm;
 mod exit;
 mod inputs;
+mod intake;
 mod jobs;
 mod meter;
-mod meter_files;
+mod opening;
 mod outputs;
 mod pair;
 mod past;
-mod receipts;
 mod record;
 mod search;
 mod site;
@@ -29,31 +28,30 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
 use disk::{Disk, RealDisk};
-use grid::Day;
-use inbox::{Files, GivesWay, Inbox};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use documents::Kept;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::sync::{Notify, watch};
 
 pub use clock::Now;
 pub(crate) use exit::{Share, outputs_folder, stop_early};
-pub(crate) use inputs::Displaced;
-use inputs::Horizon;
-pub use inputs::{Reader, Revision, with_lists};
+use inputs::{Current, Horizon};
+pub use inputs::{files_in_force, with_lists};
+use intake::Intake;
 pub(crate) use outputs::HEADER;
-use outputs::{Output, Seal, Told};
+use outputs::{Output, Seal};
 use pair::Pair;
 pub use pair::{Remote, hand_over};
 use record::Journal;
 use search::Case;
 use solver::Solver;
-use state::{Command, Event, Job, Start, State, Witnessed};
+use state::{Command, Event, Job, State, Witnessed};
 
-use crate::agent::{MeterLog, Setting};
+use crate::agent::MeterLog;
 use crate::{Config, Status};
 
 type Clocks = Arc<dyn Fn() -> Now + Send + Sync>;
 
-/// All that a simulation replaces, besides the [`Folder`].
+/// All that a simulation replaces, besides the disk of the input folder.
 pub struct Surroundings {
     pub clocks: Clocks,
     /// The state folder. It also runs whatever blocks.
@@ -82,52 +80,6 @@ impl Surroundings {
             boot: this_boot(),
             memory: Some("/dev/shm".into()),
         })
-    }
-}
-
-/// Where the inputs come from. Its calls block until the [`Reader`] has been given the outcome.
-pub trait Folder: Send + Sync + 'static {
-    /// Takes in whatever has just come.
-    fn take_in(self: Arc<Self>);
-    /// Judges the refused files again.
-    fn reconsider(self: Arc<Self>);
-    /// Returns once a restart can bring back no older files than those in force.
-    fn save(&self);
-    /// As [`Inbox::impose`].
-    fn impose(&self, files: &Files, gives_way: &GivesWay) -> Result<(), String>;
-
-    /// As [`Inbox::can_read`].
-    fn can_read(&self, name: &str) -> bool;
-    /// As [`Inbox::tether`]. Without it, a forecast that is found may have followed any other.
-    fn tether(&self, _name: &str, _digest: summary::Digest) {}
-}
-
-impl Folder for Inbox<Reader> {
-    fn can_read(&self, name: &str) -> bool {
-        Inbox::can_read(self, name)
-    }
-
-    fn tether(&self, name: &str, digest: summary::Digest) {
-        if let Err(error) = Inbox::tether(self, name, digest) {
-            tracing::debug!(name, %error, "an input can't be given a second name");
-        }
-    }
-
-    fn take_in(self: Arc<Self>) {
-        self.scan();
-    }
-
-    fn reconsider(self: Arc<Self>) {
-        self.judge_again();
-    }
-
-    fn save(&self) {
-        // A failure removes the older files, and is reported.
-        self.sync().ok();
-    }
-
-    fn impose(&self, files: &Files, gives_way: &GivesWay) -> Result<(), String> {
-        Inbox::impose(self, files, gives_way)
     }
 }
 
@@ -165,7 +117,7 @@ pub struct Station {
     ask_time: Notify,
     /// When the last such question that has ended was put, by the boot clock. `None` if none is ever put.
     time_asked: watch::Sender<Option<Duration>>,
-    revision: watch::Sender<Revision>,
+    revision: watch::Sender<Current>,
     /// More may join them while one is on its way.
     queued_switches: Mutex<Vec<inputs::Switch>>,
     /// What the registry should witness, once this copy is active.
@@ -174,7 +126,8 @@ pub struct Station {
     area: String,
     config: Config,
     around: Surroundings,
-    folder: Arc<dyn Folder>,
+    pub kept: Arc<Kept>,
+    intake: Intake,
     journal: Mutex<Journal>,
     pair: Option<Arc<Pair>>,
     outputs: PathBuf,
@@ -196,120 +149,6 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Station {
-    /// It writes nothing until its jobs are run.
-    pub fn new<F: Folder>(
-        area: &str,
-        config: &Config,
-        around: Surroundings,
-        open: impl FnOnce(Reader) -> Arc<F>,
-    ) -> (Arc<Self>, Jobs, Arc<F>) {
-        Self::knowing(Horizon::default(), area, config, around, open)
-    }
-
-    fn knowing<F: Folder>(
-        horizon: Horizon,
-        area: &str,
-        config: &Config,
-        around: Surroundings,
-        open: impl FnOnce(Reader) -> Arc<F>,
-    ) -> (Arc<Self>, Jobs, Arc<F>) {
-        let ((sender, events), (jobs, ordered)) = (mpsc::channel(), unbounded_channel());
-        let (post, horizon) = (Post(sender, Arc::default()), watch::Sender::new(horizon));
-        let meter_log = Arc::new(MeterLog::open(around.disk.clone()));
-        let has_saved = inbox::has_saved(&config.state);
-        let folder = open(Reader {
-            meter_log: meter_log.clone(),
-            logged: Mutex::default(),
-            area: area.into(),
-            ties: config.ties.clone(),
-            clocks: around.clocks.clone(),
-            horizon: horizon.subscribe(),
-            post: post.clone(),
-            sightings: Mutex::default(),
-            switches: Mutex::default(),
-            network_file: Mutex::default(),
-            displaced: Displaced::new(config),
-        });
-        let outputs = outputs_folder(config);
-        let seal = (around.memory.as_ref()).map(|it| Seal::new(it, &outputs, &around.boot));
-        let boot = around.other.as_ref().map(|_| around.boot.clone());
-        let journal = Journal::in_folder(&config.state, &outputs, boot);
-        let (mut record, is_behind) = journal.load(&*around.disk);
-        if !has_saved && record.deliveries.is_empty() && record.writer == 0 {
-            let awaited = record::awaited_lists(&*around.disk, config);
-            record.refusals.extend(awaited.unwrap_or_default());
-        }
-        let solver = Solver::new(config, around.has_threads);
-        lock(&solver.ration).resume(record.quota);
-        let revisions = events.try_iter().filter_map(|event| match event {
-            Event::Inputs(revision) => Some(revision),
-            _ => None,
-        });
-        let past = past::Keeper::new(config);
-        let start = Start {
-            record,
-            past: past.read(),
-            is_behind,
-            is_paired: around.other.is_some(),
-            told: Told::read(&outputs),
-            sealed: seal.as_ref().and_then(Seal::unbroken_since),
-            named: outputs::read_writer(&outputs),
-            withdrawal: outputs::withdrawal(&outputs),
-            revisions: revisions.collect(),
-        };
-        let pair = |other| Pair::new(other, &start.record).into();
-        let station = Self {
-            pair: around.other.clone().map(pair),
-            revision: watch::Sender::new(start.revisions.last().expect("an inbox has one").clone()),
-            status: watch::Sender::new(Status::fresh()),
-            instructed: watch::Sender::default(),
-            running_changed: watch::Sender::default(),
-            state: Mutex::new((State::new(config, start, (around.clocks)()), events)),
-            post,
-            past,
-            queued_switches: Mutex::default(),
-            jobs,
-            wake: watch::Sender::default(),
-            stepped: watch::Sender::default(),
-            changes: watch::Sender::default(),
-            horizon,
-            ask_time: Notify::new(),
-            time_asked: watch::Sender::default(),
-            to_witness: watch::Sender::default(),
-            area: area.into(),
-            config: config.clone(),
-            around,
-            folder: folder.clone(),
-            journal: journal.into(),
-            outputs,
-            seal,
-            is_stopped: Mutex::default(),
-            solver: solver.into(),
-            studied: watch::Sender::default(),
-            meter_log,
-            metered: watch::Sender::default(),
-        };
-        (station.into(), Jobs(ordered), folder)
-    }
-
-    /// The day that the area's own process would certify. It only looks.
-    pub(crate) fn glance(
-        area: &str,
-        config: &Config,
-        setting: &Setting,
-    ) -> anyhow::Result<Arc<Day>> {
-        let (mut horizon, around) = (Horizon::default(), Surroundings::real(config)?);
-        horizon.note(setting);
-        let open = |reader| Inbox::glance(&config.folder, Some(&config.state), reader);
-        let (station, ..) = Self::knowing(horizon, area, config, around, open);
-        station
-            .post
-            .send(Event::Time(clock::Answers::of_nobody(station.now())));
-        station.hear(setting);
-        let case = station.step(|state| state.open_case(setting, None));
-        Ok(case.map_err(anyhow::Error::msg)?.0.day)
-    }
-
     /// Gives the state machine every event so far, and then a question. It blocks, but only briefly.
     fn step<T>(&self, question: impl FnOnce(&State) -> T) -> T {
         let (state, events) = &mut *lock(&self.state);

@@ -16,7 +16,7 @@ use crate::Config;
 pub struct Past {
     /// Whether it has ever had a live schedule to follow.
     pub has_followed: bool,
-    /// The receipts that the input folder had no place for.
+    /// The receipts for which 0.5.0 had no place in the input folder, until they are kept as a document.
     pub switches: Vec<Switch>,
 }
 
@@ -47,9 +47,9 @@ impl Keeper {
     }
 
     /// It blocks.
-    pub fn keep_switches(&self, switches: Vec<Switch>) {
-        if self.read().switches != switches {
-            self.update(|it| it.switches = switches);
+    pub fn forget_switches(&self) {
+        if !self.read().switches.is_empty() {
+            self.update(|it| it.switches.clear());
         }
     }
 

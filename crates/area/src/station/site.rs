@@ -58,7 +58,7 @@ impl Station {
             })
             .ok();
         if self.step(|_| *self.horizon.borrow() != before) {
-            self.folder.clone().reconsider();
+            self.judge();
         }
     }
 
@@ -106,7 +106,7 @@ impl Station {
         self.until(State::has_carried_out).await;
         drop(turn);
         self.blocking(|station| {
-            station.folder.clone().reconsider();
+            station.judge();
             // The next cycle's work must not slow the others' verification.
             station.await_turn(Urgency::Errand);
         })
@@ -131,7 +131,7 @@ impl Station {
         });
         let files = Files {
             model: (revision.value.as_ref()).map_or(Digest::of(&[]), |inputs| inputs.files),
-            readings: revision.files.get(CHARGE).map(|it| Digest::of(&it.bytes)),
+            readings: revision.charges.documents.last().map(|it| it.id.digest),
         };
         Input { files, study }
     }
@@ -148,14 +148,6 @@ impl Station {
                 (!text.is_empty()).then(|| format!("its sets may be generous: {text}")),
             );
         }
-    }
-
-    /// A file dropped a moment ago is part of the input as it is now. So is one that was refused only
-    /// since the open cycle was not yet known. It blocks.
-    fn take_in(&self) {
-        self.step(|_| ());
-        self.folder.clone().take_in();
-        self.folder.clone().reconsider();
     }
 
     /// It blocks.
@@ -184,7 +176,6 @@ impl Station {
         );
         orders.schedule.as_mut().expect("it was delivered").evidence = evidence;
 
-        self.take_in();
         let like = self.studied.borrow().clone().map(|it| it.0);
         let rest = self.step(|state| {
             let case = state.case_to_follow(setting, like.as_ref());
@@ -358,7 +349,10 @@ impl Site for Arc<Station> {
         let (setting, delivery) = (self.turn_to(setting).await, delivery.clone());
         if setting.is_live {
             self.compare_clocks().await;
-            self.blocking(Station::take_in).await;
+        }
+        // A document that came a moment ago is part of the input as it is now.
+        self.take_in().await;
+        if setting.is_live {
             let (start, basis) = (setting.start, self.ask(State::basis).await);
             _ = timeout(
                 CATCHING_UP,

@@ -1,5 +1,5 @@
-//! The checks that a live file must pass to displace the last good one. They depend on what the
-//! registry says, so a file that fails them is judged again when that changes.
+//! The checks of a live document that depend on the time, or on what the registry says. One that fails
+//! them is judged again when that changes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,13 +9,14 @@ use jiff::{Timestamp, TimestampRound, Unit};
 
 use super::charge::LONGEST_PROJECTION;
 use super::{FORECAST, Inputs, METER, Switch, TIE_SWITCHES};
-use crate::agent::Setting;
+use crate::agent::{MeterRows, Setting};
 use crate::station::clock::{Clock, Now};
 use crate::station::record::CLOCK_ERROR;
 use crate::station::telecontrol::PointId;
 
 /// What an exchange schedules, unless the registry says otherwise.
 const USUAL_PERIODS: usize = 96;
+const IN_FUTURE: &str = "in the future";
 
 /// When it was taken, and the exchange.
 pub type Reading = (Timestamp, [f64; 2]);
@@ -24,6 +25,8 @@ pub type Reading = (Timestamp, [f64; 2]);
 #[derive(Clone, Default, PartialEq)]
 pub struct Horizon {
     pub clock: Clock,
+    /// Whether this copy runs the area, though it may be cut off.
+    pub is_active: bool,
     /// Whether periods are known to pass by the clock.
     is_live: bool,
     /// Whether gates are known to close by it.
@@ -70,15 +73,15 @@ impl Horizon {
 
 /// Judges the files that arrive at one instant.
 pub struct Arrivals {
-    known: Horizon,
+    pub known: Horizon,
     now: Timestamp,
 }
 
 impl Arrivals {
     /// The registry would refuse a feeder that is neither of its tie's areas.
-    pub fn admit_switches(&self, inputs: &Inputs) -> Result<(), String> {
+    pub fn admit_switches(&self, switches: &[Switch]) -> Result<(), String> {
         let neighbours = &self.known.neighbours;
-        for Switch { tie, feeder, .. } in &inputs.switches {
+        for Switch { tie, feeder, .. } in switches {
             if let Some([a, b]) = neighbours.get(tie).filter(|it| !it.contains(feeder)) {
                 return Err(format!(
                     "{TIE_SWITCHES}: a feeder is {feeder:?}, but only {a} or {b} can feed {tie}"
@@ -91,14 +94,7 @@ impl Arrivals {
     /// It must have the cycle's periods, or as many of them as the forecast in force has.
     pub fn admit_forecast(&self, inputs: &Inputs, previous: &Inputs) -> Result<(), String> {
         let (new, old) = (&inputs.area.forecast, &previous.area.forecast);
-        // Loads with no such column stay flat, which a feed that has renamed it doesn't mean.
-        let has_load = |it: &Forecast| it.series("load", it.start, 1) != Ok(None);
-        let mut devices = inputs.area.devices.iter();
-        if has_load(old) && !has_load(new) && devices.any(|it| it.profile == Profile::Load) {
-            return Err(format!(
-                "{FORECAST}: it has no column load, which the network's loads follow"
-            ));
-        }
+        keeps_load(new, previous, inputs)?;
         let cycle = self.known.cycle;
         let (start, periods) = cycle.unwrap_or((Timestamp::MIN, USUAL_PERIODS));
         // An area that is cut off, or has just started, knows only an old cycle or none.
@@ -123,35 +119,49 @@ impl Arrivals {
         }
     }
 
-    /// It must have a reading that can be declared. A sender's late retry gives way to the reading that
-    /// overtook it, as in the registry, but a date that is yet to come holds up nothing.
-    pub fn admit_meter(&self, inputs: &Inputs, previous: Option<&Inputs>) -> Result<(), String> {
-        let (cycle, now) = (self.known.cycle, self.now);
-        let start = match cycle {
-            Some((start, _)) => start,
-            // It displaces nothing, and is judged again before it is declared.
-            None if previous.is_none_or(|it| it.meter.is_empty()) => return Ok(()),
-            // No cycle that it can serve starts before its forecast.
-            None => now.max(inputs.area.forecast.start),
-        };
-        let reading = self.reading(&inputs.meter, Some(inputs), start);
-        let (time, _) = reading.map_err(|cause| match cycle {
-            Some(_) => cause,
-            None => format!("{cause}. That is by the clock, since the cycle is not yet known"),
-        })?;
-        let held = previous.and_then(|it| self.reading(&it.meter, Some(it), start).ok());
-        // A trial's time is its cycle's, which may be long past.
-        let has_come =
-            |time| time <= now + CLOCK_ERROR && (time <= start + PERIOD || self.known.is_live);
-        // Nobody can outrun a gateway's samples, and no other sender's file is a retry of theirs.
-        let is_mending = previous.is_some_and(|it| it.is_meter_sampled)
-            && !inputs.is_meter_sampled
-            && self.is_present(time);
-        match held.filter(|it| time < it.0 && has_come(it.0) && !is_mending) {
-            Some((held, _)) => Err(format!(
-                "{METER}: its last reading is from {time}, and a later one stands, from {held}"
-            )),
-            None => Ok(()),
+    /// The same for one that comes after a higher revision, by when the cycle may have moved on.
+    pub fn admit_late_forecast(
+        &self,
+        inputs: &Inputs,
+        previous: &Inputs,
+        below: Option<&Forecast>,
+    ) -> Result<(), String> {
+        let new = &inputs.area.forecast;
+        keeps_load(new, previous, inputs)?;
+        let periods = self.known.cycle.map_or(USUAL_PERIODS, |it| it.1);
+        let least = below.map_or(periods, |it| covered(it, new.start).min(periods));
+        (new.rows(new.start, least).map(drop)).map_err(|it| it.to_string())
+    }
+
+    /// Its rows may be old, as those of a correction or a backlog are, but not all in the future.
+    pub fn admit_meter(&self, rows: &MeterRows, inputs: Option<&Inputs>) -> Result<(), String> {
+        let last = self.last_row(rows, inputs, self.start(inputs));
+        last.map(drop).map_err(|cause| match self.known.cycle {
+            None if cause.ends_with(IN_FUTURE) => {
+                format!("{cause}. That is by the clock, since the cycle is not yet known")
+            }
+            _ => cause,
+        })
+    }
+
+    /// The date of the last row that is not in the future.
+    pub fn last_date(&self, rows: &MeterRows, inputs: Option<&Inputs>) -> Option<Timestamp> {
+        let last = self.last_row(rows, None, self.start(inputs));
+        last.ok().map(|it| it.0)
+    }
+
+    /// That of the cycle. None that the area can serve starts before its forecast.
+    fn start(&self, inputs: Option<&Inputs>) -> Timestamp {
+        let guess = || inputs.map_or(self.now, |it| self.now.max(it.area.forecast.start));
+        self.known.cycle.map_or_else(guess, |it| it.0)
+    }
+
+    /// Whether a store's reading of that date can't have been taken yet.
+    pub fn is_future(&self, time: Timestamp) -> bool {
+        match self.known.cycle {
+            Some(_) if self.known.is_live => time > self.now + CLOCK_ERROR,
+            Some((start, _)) => time > start + PERIOD * 2,
+            None => false,
         }
     }
 
@@ -159,7 +169,23 @@ impl Arrivals {
     /// its size.
     pub fn reading(
         &self,
-        rows: &BTreeMap<Timestamp, [f64; 2]>,
+        rows: &MeterRows,
+        inputs: Option<&Inputs>,
+        start: Timestamp,
+    ) -> Result<Reading, String> {
+        let (time, exchange) = self.last_row(rows, inputs, start)?;
+        // Wrong clocks may have put the cycle far ahead, and it is readings of the present that show it.
+        if start.duration_since(time) > LONGEST_PROJECTION && !self.is_present(time) {
+            return Err(format!(
+                "{METER}: the last reading is from {time}, over 2 hours before the first period"
+            ));
+        }
+        Ok((time, exchange))
+    }
+
+    fn last_row(
+        &self,
+        rows: &MeterRows,
         inputs: Option<&Inputs>,
         start: Timestamp,
     ) -> Result<Reading, String> {
@@ -169,12 +195,6 @@ impl Arrivals {
                 .in_future(rows, start)
                 .unwrap_or(format!("{METER} has no reading")));
         };
-        // Wrong clocks may have put the cycle far ahead, and it is readings of the present that show it.
-        if start.duration_since(time) > LONGEST_PROJECTION && !self.is_present(time) {
-            return Err(format!(
-                "{METER}: the last reading is from {time}, over 2 hours before the first period"
-            ));
-        }
         if inputs.is_some_and(|it| p.abs().max(q.abs()) > it.most_mw()) {
             return Err(format!(
                 "{METER}: {p} MW and {q} Mvar is far beyond this area's devices: is it in kW?"
@@ -189,7 +209,7 @@ impl Arrivals {
 
     /// A row can be ahead of the clock only in a trial, or where gates were closed well ahead of it.
     /// Even there it must not hide one that is not.
-    fn latest_reading(&self, rows: &BTreeMap<Timestamp, [f64; 2]>, start: Timestamp) -> Timestamp {
+    fn latest_reading(&self, rows: &MeterRows, start: Timestamp) -> Timestamp {
         let now = self.now + CLOCK_ERROR;
         let past = rows.range(..=now).next_back();
         let is_usable = past.is_some_and(|it| start.duration_since(*it.0) <= LONGEST_PROJECTION);
@@ -201,14 +221,22 @@ impl Arrivals {
     }
 
     /// Names a row that is passed over.
-    pub fn in_future(
-        &self,
-        rows: &BTreeMap<Timestamp, [f64; 2]>,
-        start: Timestamp,
-    ) -> Option<String> {
+    pub fn in_future(&self, rows: &MeterRows, start: Timestamp) -> Option<String> {
         let last = rows.keys().next_back();
         let last = last.filter(|it| **it > self.latest_reading(rows, start));
-        last.map(|time| format!("{METER}: a reading is dated {time}, in the future"))
+        last.map(|time| format!("{METER}: a reading is dated {time}, {IN_FUTURE}"))
+    }
+}
+
+/// Loads with no such column stay flat, which a feed that has renamed it doesn't mean.
+fn keeps_load(new: &Forecast, previous: &Inputs, inputs: &Inputs) -> Result<(), String> {
+    let has_load = |it: &Forecast| it.series("load", it.start, 1) != Ok(None);
+    let is_followed = (inputs.area.devices.iter()).any(|it| it.profile == Profile::Load);
+    match has_load(&previous.area.forecast) && !has_load(new) && is_followed {
+        true => Err(format!(
+            "{FORECAST}: it has no column load, which the network's loads follow"
+        )),
+        false => Ok(()),
     }
 }
 

@@ -1,13 +1,19 @@
-//! Reads `charge.csv`.
+//! `charge.csv`. For each store the latest reading stands, and the revision breaks a draw.
+//!
+//! A row that can't be used has no date to go by, so it counts if no higher revision has that store.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use documents::{Document, Id, Revision};
 use grid::table::{Row, Table};
 use grid::{Device, Kind};
 use jiff::{SignedDuration, Timestamp};
-use summary::Digest;
 
-use super::CHARGE;
+use super::arrival::Arrivals;
+use super::docket::{Docket, Verdict};
+use super::{CHARGE, Inputs};
+use crate::station::clock::Sighting;
 use crate::station::record::gain::SAME_MWH;
 
 /// The longest that a reading is carried forward to the first period.
@@ -21,66 +27,219 @@ const MOST_LEEWAYS: f64 = 50.0;
 /// When a store was read and its state, or why that isn't known.
 pub type Reading = Result<(Timestamp, f64), String>;
 
-/// What `charge.csv` says.
-pub struct Charges {
-    pub file: Option<Digest>,
+pub const COLUMNS: [&str; 3] = ["time", "id", "mwh"];
+
+/// The batteries and chargers among some devices, in order of id.
+#[derive(Default)]
+pub struct Stores {
     devices: Arc<[Device]>,
-    /// Every store's place among the devices and its row, if it has one, in order of id.
-    stores: Vec<(usize, Option<Reading>)>,
+    places: Vec<usize>,
+}
+
+impl Stores {
+    fn of(devices: &Arc<[Device]>) -> Self {
+        let mut places =
+            Vec::from_iter((0..devices.len()).filter(|&it| devices[it].kind.is_store()));
+        places.sort_by_key(|place| &devices[*place].id);
+        let devices = devices.clone();
+        Self { devices, places }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Device> {
+        self.places.iter().map(|place| &self.devices[*place])
+    }
+
+    pub fn get(&self, id: &str) -> Option<&Device> {
+        let found = (self.places).binary_search_by_key(&id, |it| &self.devices[*it].id);
+        Some(&self.devices[self.places[found.ok()?]])
+    }
+}
+
+/// What one table says.
+#[derive(Default)]
+pub struct Rows {
+    pub by_store: BTreeMap<String, Reading>,
     /// Rows that were corrected or passed over.
     pub remarks: Vec<String>,
 }
 
+/// An accepted document.
+pub struct Delivered {
+    pub id: Id,
+    pub sighting: Sighting,
+    pub rows: Rows,
+}
+
+/// What the accepted documents say together.
+#[derive(Default)]
+pub struct Charges {
+    pub stores: Arc<Stores>,
+    /// In rising revision.
+    pub documents: Vec<Arc<Delivered>>,
+    /// By store, the places of the highest document with a row for it, and of its latest reading's.
+    places: BTreeMap<String, (usize, Option<usize>)>,
+    /// The places of those that still say something, and of the highest.
+    in_use: BTreeSet<usize>,
+    /// The cycle by which readings were taken to be in the future.
+    cycle: Option<(Timestamp, usize)>,
+}
+
 impl Charges {
-    pub fn parse(file: Option<&[u8]>, devices: &Arc<[Device]>) -> grid::Result<Self> {
-        let places = (0..devices.len()).filter(|&it| devices[it].kind.is_store());
-        let mut charges = Self {
-            file: file.map(Digest::of),
-            devices: devices.clone(),
-            stores: places.map(|place| (place, None)).collect(),
-            remarks: Vec::new(),
+    /// Judges the new documents, and gives what stands then.
+    pub(super) fn update(self: &Arc<Self>, docket: &mut Docket, inputs: &Inputs) -> Arc<Self> {
+        let has_stores = Arc::ptr_eq(&self.stores.devices, &inputs.area.devices);
+        let stores = match has_stores {
+            true => self.stores.clone(),
+            false => Stores::of(&inputs.area.devices).into(),
         };
-        charges.stores.sort_by_key(|(place, _)| &devices[*place].id);
-        let Some(bytes) = file else {
-            return Ok(charges);
+        let mut is_news = !has_stores || self.cycle != docket.arrivals.known.cycle;
+        let mut known = BTreeMap::from_iter(self.documents.iter().map(|it| (&it.id, it)));
+        let mut documents = Vec::new();
+        for document in docket.accepted(CHARGE) {
+            let same = known.remove(&document.id);
+            let same = same.filter(|it| has_stores && it.sighting.delivered == document.arrived);
+            is_news |= same.is_none();
+            documents.push(same.cloned().unwrap_or_else(|| {
+                let rows = Rows::parse(&document.bytes, &stores);
+                // New devices may have put most of them out of range.
+                let rows = rows.unwrap_or_else(|it| Rows::all_bad(&document.bytes, &stores, &it));
+                docket.delivered(document, rows)
+            }));
+        }
+        is_news |= self.used().any(|it| known.contains_key(&it.id));
+        for document in docket.unjudged(CHARGE) {
+            let revision = document.id.name.revision;
+            let above = documents.partition_point(|it| it.id.name.revision <= revision);
+            let verdict = match Rows::parse(&document.bytes, &stores) {
+                Err(cause) => Verdict::Refused(cause.to_string()),
+                Ok(rows) if rows.are_replaced(&documents[above..], docket.arrivals) => {
+                    Verdict::Replaced
+                }
+                Ok(rows) => {
+                    documents.insert(above, docket.delivered(document, rows));
+                    is_news = true;
+                    Verdict::Accepted
+                }
+            };
+            docket.rule(document, verdict);
+        }
+        match is_news {
+            true => Self::of(stores, documents, docket.arrivals).into(),
+            false => self.clone(),
+        }
+    }
+
+    fn of(stores: Arc<Stores>, documents: Vec<Arc<Delivered>>, arrivals: &Arrivals) -> Self {
+        let mut best = BTreeMap::<&String, (usize, Option<_>)>::new();
+        for (place, document) in documents.iter().enumerate() {
+            for (id, row) in &document.rows.by_store {
+                let rank = (row.as_ref().ok()).map(|it| (!arrivals.is_future(it.0), it.0, place));
+                let own = best.entry(id).or_default();
+                *own = (place, own.1.max(rank));
+            }
+        }
+        let places = (best.into_iter()).map(|(id, it)| (id.clone(), (it.0, it.1.map(|it| it.2))));
+        let places = BTreeMap::from_iter(places);
+        let in_use = places.values().flat_map(|it| [Some(it.0), it.1]);
+        let in_use = in_use.chain([documents.len().checked_sub(1)]);
+        Self {
+            stores,
+            in_use: in_use.flatten().collect(),
+            documents,
+            places,
+            cycle: arrivals.known.cycle,
+        }
+    }
+
+    /// The documents that an `earlier` state lacks, or has read for other devices.
+    pub fn beyond<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = &'a Delivered> {
+        let is_new = |own: &&Arc<Delivered>| {
+            let found = earlier.documents.binary_search_by(|it| it.id.cmp(&own.id));
+            !found.is_ok_and(|it| Arc::ptr_eq(&earlier.documents[it], own))
         };
-        let table = Table::parse(CHARGE, bytes, &["time", "id", "mwh"])?;
+        self.documents.iter().filter(is_new).map(|it| &**it)
+    }
+
+    pub(super) fn used(&self) -> impl Iterator<Item = &Delivered> {
+        self.in_use.iter().map(|place| &*self.documents[*place])
+    }
+
+    /// A store's row in the highest document that has one.
+    pub fn last_row(&self, store: &str) -> Option<(&Delivered, &Reading)> {
+        let document = &self.documents[self.places.get(store)?.0];
+        Some((document, &document.rows.by_store[store]))
+    }
+
+    pub fn latest(&self, store: &str) -> Option<(Revision, (Timestamp, f64))> {
+        let document = &self.documents[self.places.get(store)?.1?];
+        let reading = document.rows.by_store[store].clone().ok()?;
+        Some((document.id.name.revision, reading))
+    }
+
+    pub fn remarks(&self) -> impl Iterator<Item = &String> {
+        let has_last_row = |place: &usize| {
+            let mut stores = self.documents[*place].rows.by_store.keys();
+            place + 1 == self.documents.len() || stores.any(|id| self.places[id].0 == *place)
+        };
+        let places = self.in_use.iter().copied();
+        let places = places.filter(|it| !self.documents[*it].rows.remarks.is_empty());
+        (places.filter(has_last_row)).flat_map(|it| &self.documents[it].rows.remarks)
+    }
+}
+
+impl Docket<'_> {
+    fn delivered(&self, document: &Document, rows: Rows) -> Arc<Delivered> {
+        let (id, sighting) = (document.id.clone(), self.sighting(document));
+        Delivered { id, sighting, rows }.into()
+    }
+}
+
+impl Rows {
+    pub fn parse(bytes: &[u8], stores: &Stores) -> grid::Result<Self> {
+        let (table, mut rows) = (Table::parse(CHARGE, bytes, &COLUMNS)?, Self::default());
         let mut out_of_range = Vec::new();
         for row in table.rows() {
-            let id = row.text("id");
-            let Ok(index) = charges
-                .stores
-                .binary_search_by_key(&id, |it| &devices[it.0].id)
-            else {
+            let Some(store) = stores.get(row.text("id")) else {
                 let remark = row.bad_cell("id", "which is not a battery or a charger of this area");
-                charges.remarks.push(remark.to_string());
+                rows.remarks.push(remark.to_string());
                 continue;
             };
-            let store = &devices[charges.stores[index].0];
             let mut reading = row.time("time").and_then(|time| {
-                let state = charges.within_range(row, row.number("mwh")?, store);
+                let state = rows.within_range(row, row.number("mwh")?, store);
                 Ok((time, state.inspect_err(|it| out_of_range.push(it.clone()))?))
             });
-            if charges.stores[index].1.is_some() {
+            if rows.by_store.contains_key(&store.id) {
                 reading = Err(row.error("it repeats an earlier row"));
             }
-            charges.stores[index].1 = Some(reading.map_err(|error| error.to_string()));
+            (rows.by_store).insert(store.id.clone(), reading.map_err(|it| it.to_string()));
         }
         // The file is then in other units, and its rows that are in range are wrong too.
         if out_of_range.len() > (table.rows().len() / 2).max(1) {
             return Err(out_of_range.swap_remove(0));
         }
-        Ok(charges)
+        Ok(rows)
     }
 
-    /// Each store, with its row if it has one.
-    pub fn rows(&self) -> impl Iterator<Item = (&Device, Option<&Reading>)> {
-        (self.stores.iter()).map(|(place, row)| (&self.devices[*place], row.as_ref()))
+    fn all_bad(bytes: &[u8], stores: &Stores, cause: &grid::Error) -> Self {
+        let table = Table::parse(CHARGE, bytes, &COLUMNS);
+        let named = table.iter().flat_map(Table::rows);
+        let named = named.filter_map(|row| stores.get(row.text("id")));
+        Self {
+            by_store: (named.map(|it| (it.id.clone(), Err(cause.to_string())))).collect(),
+            remarks: Vec::new(),
+        }
     }
 
-    pub fn reading(&self, id: &str) -> Option<(Timestamp, f64)> {
-        let found = (self.stores).binary_search_by_key(&id, |it| &self.devices[it.0].id);
-        self.stores[found.ok()?].1.clone()?.ok()
+    /// Whether `higher` documents leave it nothing to say.
+    fn are_replaced(&self, higher: &[Arc<Delivered>], arrivals: &Arrivals) -> bool {
+        let is_replaced = |(id, own): (&String, &Reading)| {
+            let mut others = higher.iter().filter_map(|it| it.rows.by_store.get(id));
+            others.any(|other| match (own, other) {
+                (Ok(own), Ok(other)) => own.0 <= other.0 && !arrivals.is_future(other.0),
+                _ => own.is_err(),
+            })
+        };
+        !higher.is_empty() && self.by_store.iter().all(is_replaced)
     }
 
     fn within_range(&mut self, row: Row, mwh: f64, store: &Device) -> grid::Result<f64> {

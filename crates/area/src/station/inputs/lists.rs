@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
+use documents::{File, Files};
 use grid::table::{Row, Table};
 use grid::{Area, AreaFiles, Conditions, Error, Reference, Result};
-use inbox::{File, Files};
 
 use super::{OUTAGES, SWITCHING, TIE_SWITCHES, keyed};
 
@@ -32,11 +32,11 @@ pub fn with_lists(folder: &Path, mut conditions: Conditions) -> Result<Condition
 
 pub(super) fn outages(files: &Files, area: &Area) -> Result<BTreeSet<String>> {
     let ids = LazyCell::new(|| HashSet::<_>::from_iter(area.devices.iter().map(|it| &*it.id)));
-    if let Some(file) = files.get(OUTAGES) {
-        Table::parse(OUTAGES, &file.bytes, &["id"])?
-            .check_titles(&[("id", &|it| ids.contains(it))])?;
-    }
-    let outages = keyed(files, OUTAGES, &["id"], |row| {
+    let Some(file) = files.get(OUTAGES) else {
+        return Ok(BTreeSet::new());
+    };
+    Table::parse(OUTAGES, &file.bytes, &["id"])?.check_titles(&[("id", &|it| ids.contains(it))])?;
+    let outages = keyed((OUTAGES, &file.bytes), &["id"], |row| {
         match ids.contains(row.text("id")) {
             true => Ok((row.text("id").to_owned(), ())),
             false => Err(row.bad_cell("id", "which is not a device of this area")),
@@ -58,7 +58,7 @@ pub(super) fn switching(
         return Ok(Default::default());
     };
     let read = |name: &dyn Fn(Row) -> Result<Reference>| {
-        keyed(files, SWITCHING, &COLUMNS, |row| {
+        keyed((SWITCHING, &file.bytes), &COLUMNS, |row| {
             branch((row, name(row)?), area, ties)
         })
     };

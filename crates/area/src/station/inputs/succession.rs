@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use documents::Files;
 use grid::{Area, Conditions, Elements, Reference, Standing};
-use inbox::Files;
 
-use super::{Inputs, SWITCHING, is_same};
+use super::model::is_same;
+use super::{Inputs, SWITCHING};
 use crate::Tie;
 use crate::station::telecontrol::{PointId, PointKind};
 

@@ -8,7 +8,7 @@ use summary::{Digest, Summary};
 use super::Pair;
 use crate::agent::{Proof, Setting, decode_proof, proof_path};
 use crate::archive::Private;
-use crate::station::inputs::{AGEING, METER, RECEIPTS};
+use crate::station::inputs::AGEING;
 use crate::station::record::{Model, Proved};
 use crate::station::search::Case;
 use crate::station::state::Event;
@@ -29,13 +29,11 @@ impl Station {
 
     /// Whether the active copy's summary answers this one's input too. It blocks.
     pub(in crate::station) fn has_inputs_of_summary(&self, pair: &Pair) -> bool {
-        self.folder.clone().take_in();
-        let mirror = lock(&pair.mirror);
-        let (revision, is_unfit) = self.step(|it| (it.revision(), it.is_unfit()));
+        self.judge();
+        let _mirror = lock(&pair.mirror);
+        let is_unfit = self.step(|it| it.is_unfit());
         let refused = self.status.borrow().refused.clone();
-        !is_unfit
-            && refused.keys().all(|it| AGEING.contains(&&**it))
-            && (mirror.differences(&revision.files)).all(|it| it == METER || RECEIPTS.contains(&it))
+        !is_unfit && refused.keys().all(|it| AGEING.contains(&&**it))
     }
 
     /// As [`crate::agent::Site::inherit`]. It blocks.

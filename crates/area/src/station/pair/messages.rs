@@ -1,6 +1,5 @@
 //! What the two copies say to each other. A change here needs a new name for the link's protocol.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -13,7 +12,6 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 
 use crate::station::record::Entry;
-use crate::station::state::Deliveries;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -85,12 +83,6 @@ pub struct Update {
     /// Whether it replaces the record. Otherwise it follows the update before it.
     pub is_whole: bool,
     pub entries: Vec<Entry>,
-    /// Every file in force, if any has changed.
-    pub files: Option<BTreeMap<String, Option<Shipped>>>,
-    /// How each of those came, and each list was removed.
-    pub deliveries: Deliveries,
-    /// When the area first ran as a pair.
-    pub began: Option<Timestamp>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,12 +91,7 @@ pub struct Receipt {
     pub is_in_touch: bool,
     /// A network, forecast, list, switch or charge that it has otherwise than the sender.
     pub other_file: Option<String>,
-    /// Each of those deliveries that it has in force.
-    pub held: Deliveries,
 }
-
-/// When a file came, by the standby's clock, and its bytes unless they are the same as before.
-pub type Shipped = (SystemTime, Option<ByteBuf>);
 
 /// Files that are offered together.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -5,12 +5,10 @@
 //! unsafe: it only lengthens a gap. See `journal/standby.md`.
 
 mod archives;
+mod confirm;
 mod handover;
 mod heritage;
-mod merging;
 mod messages;
-#[cfg(test)]
-mod model;
 mod names;
 mod receiver;
 mod sender;

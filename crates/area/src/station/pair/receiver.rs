@@ -3,17 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use inbox::{File, Files};
 use serde::Serialize;
 
-use super::messages::{CopyStatus, Receipt, Request, Role, Shipped, Update};
+use super::messages::{CopyStatus, Receipt, Request, Role, Update};
 use super::sender::ALARM_AFTER;
 use super::{Pair, RECENT};
-use crate::station::inputs::{AGEING, CHARGE, TIE_SWITCHES};
+use crate::station::inputs::AGEING;
 use crate::station::record::Entry;
-use crate::station::state::{Event, State, is_witnessed};
+use crate::station::state::Event;
 use crate::station::{Station, lock};
 use crate::status::{FALLBACK, STANDBY};
 
@@ -24,18 +23,6 @@ const MOMENT: Duration = Duration::from_millis(500);
 pub struct Mirror {
     /// Of the last update.
     number: (u64, u64),
-    files: Files,
-}
-
-impl Mirror {
-    /// The names of the files that are not as the active copy has them. One may come twice.
-    pub fn differences<'a>(&'a self, own: &'a Files) -> impl Iterator<Item = &'a str> {
-        let names = own.keys().chain(self.files.keys()).map(String::as_str);
-        names.filter(move |name| {
-            let [own, other] = [own, &self.files].map(|it| it.get(*name).map(|it| &it.bytes));
-            own != other
-        })
-    }
 }
 
 fn encode<T: Serialize>(reply: Result<T>) -> Bytes {
@@ -146,47 +133,14 @@ impl Station {
         };
         ensure!(is_next, "it has missed an update");
         ensure!(self.step(|it| it.is_waiting()), "it is about to take over");
-        if let Some(described) = update.files {
-            let file = |(name, delivery): (String, Option<Shipped>)| {
-                let known = mirror.files.get(&name);
-                let (delivered, bytes) = delivery.or(known.map(|it| (it.delivered, None)))?;
-                let bytes = bytes
-                    .map(|it| it.into_vec().into())
-                    .or(known.map(|it| it.bytes.clone()))?;
-                Some((name, File::new(bytes, delivered)))
-            };
-            let files: Option<Files> = described.into_iter().map(file).collect();
-            let files = files.context("it has missed a file")?;
-            // What has come here so far knew nothing of these.
-            self.folder.clone().take_in();
-            self.post
-                .send(Event::Shipped(update.deliveries, update.began));
-            self.merge(&mirror.files, &files)?;
-            mirror.files = files;
-        } else if self.step(State::is_behind_shipment) {
-            self.merge(&mirror.files, &mirror.files)?;
-        }
         let afresh = update.is_whole.then_some(Entry::Afresh).into_iter();
         self.post
             .send(Event::Mirrored(afresh.chain(update.entries).collect()));
         (mirror.number, *lock(&pair.updated_at)) = (update.number, Some(self.now().steady));
-        let (own, deliveries, has_switches) =
-            self.step(|it| (it.revision(), it.deliveries(), it.has_own_switches()));
         self.check_updates(pair);
-        let differences = Vec::from_iter(mirror.differences(&own.files));
-        let names = differences.iter().copied().map(String::from).collect();
-        self.post.send(Event::Compared(own.clone(), names));
-        let other_file = (differences.into_iter()).find(|it| {
-            (is_witnessed(it) || *it == CHARGE && own.files.contains_key(CHARGE))
-                && !mirror.files.is_empty()
-        });
-        let held = deliveries.into_iter().filter(|it| is_witnessed(&it.0));
         Ok(Receipt {
             is_in_touch: pair.has_answer_within(ALARM_AFTER),
-            other_file: (has_switches.then_some(TIE_SWITCHES))
-                .or(other_file)
-                .map(Into::into),
-            held: held.collect(),
+            other_file: None,
         })
     }
 }

@@ -1,23 +1,19 @@
 //! The active copy's side. Nothing waits for it, and a standby that stays behind raises an alarm.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use summary::Digest;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Pair;
 use super::messages::{Item, Lot, RECORD, Receipt, Request, Role, Update};
-use crate::station::inputs::{AGEING, METER, TIE_SWITCHES};
-use crate::station::meter_files::Ages;
-use crate::station::record::Entry;
-use crate::station::state::{Event, State, TICK};
-use crate::station::{Revision, Station, lock};
+use crate::station::inputs::TIE_SWITCHES;
+use crate::station::state::{Event, TICK};
+use crate::station::{Current, Station, lock};
 use crate::status::STANDBY;
 
 /// An update goes at least this often, which finds a standby that has restarted.
@@ -109,7 +105,6 @@ impl Station {
                     *lock(&pair.updated_at) = Some(self.now().steady);
                     self.warn(STANDBY, pair.trouble());
                     if pair.lacks_update() {
-                        self.post.send(Event::Received(None));
                         self.meter_log.note_apart();
                     }
                     sleep(TICK).await;
@@ -158,66 +153,24 @@ impl Station {
         self: &Arc<Self>,
         pair: &Pair,
         number: (u64, u64),
-        before: Option<Revision>,
-    ) -> Result<Revision> {
+        before: Option<Current>,
+    ) -> Result<Current> {
         let is_whole = before.is_none();
-        // Either clock may have jumped since the last file. The answer's delay can only make one seem older.
-        let (mut revision, mut clock, mut deliveries, mut began) =
-            (self.revision.borrow().clone(), None, BTreeMap::new(), None);
-        if !before.iter().any(|it| Arc::ptr_eq(it, &revision)) {
-            // Only then has it dated every file that it vouches for.
-            self.until(State::has_dated_as_active).await;
-            let other = pair.other.ask().await?;
-            (revision, deliveries, began) = self
-                .ask(|it| (it.revision(), it.deliveries(), it.pair_began()))
-                .await;
-            clock = Some(other.clock);
-        }
-        let (mut entries, mut refusals) = Default::default();
+        let (revision, mut entries) = (self.revision.borrow().clone(), None);
         pair.outbox.send_if_modified(|(record, unsent)| {
             let unsent = unsent.replace(Vec::new());
             entries = is_whole.then(|| record.entries()).or(unsent);
-            refusals = record.refusals.clone();
             false
         });
         let mut entries = entries.context("it has fallen far behind")?;
         entries.retain(|it| !it.is_local());
-        if clock.is_some() || entries.iter().any(|it| matches!(it, Entry::Refusals(_))) {
-            for (name, cause) in &revision.refused {
-                if !AGEING.contains(&&**name)
-                    && name != inbox::WHOLE_FOLDER
-                    && self.can_read(name.clone()).await
-                {
-                    let stands = revision.files.get(name).map(|it| Digest::of(&it.bytes));
-                    refusals.insert(name.clone(), (cause.clone(), stands));
-                }
-            }
-            entries.push(Entry::Refusals(refusals));
-        }
-        let before = before.filter(|it| it.value.is_ok());
-        let describe = |name: &String, file: &inbox::File, clock: SystemTime| {
-            let old = before.as_ref().and_then(|it| it.files.get(name));
-            let came = (clock - self.age(&revision, name)).max(SystemTime::UNIX_EPOCH);
-            let bytes = || {
-                old.is_none_or(|it| it.bytes != file.bytes)
-                    .then(|| file.bytes.to_vec().into())
-            };
-            (name.clone(), (old != Some(file)).then(|| (came, bytes())))
-        };
-        let files = revision.in_force().zip(clock).map(|((files, _), clock)| {
-            (files.iter().map(|(name, file)| describe(name, file, clock))).collect()
-        });
         let update = Update {
             number,
             is_whole,
             entries,
-            files,
-            deliveries,
-            began,
         };
         let receipt: Receipt = pair.other.call(Request::Update(update)).await?;
         pair.is_other_cut_off.store(!receipt.is_in_touch, Relaxed);
-        self.post.send(Event::Received(Some(receipt.held)));
         if receipt.other_file.as_deref() != Some(TIE_SWITCHES) {
             self.post.send(Event::NoOtherSwitches);
         }
@@ -225,22 +178,6 @@ impl Station {
         let since = ahead.take().map_or_else(Instant::now, |it| it.0);
         *ahead = receipt.other_file.map(|it| (since, it));
         Ok(revision)
-    }
-
-    /// A file that is missing or unreadable is this machine's fault, and says nothing of the standby's.
-    async fn can_read(self: &Arc<Self>, name: String) -> bool {
-        self.blocking(move |it| it.folder.can_read(&name)).await
-    }
-
-    fn age(&self, revision: &Revision, name: &str) -> Duration {
-        let (now, delivered) = (self.now(), revision.files[name].delivered);
-        let clock = self.horizon.borrow().clock;
-        let restored = (name == METER).then(|| Ages(clock, now).if_restored(revision));
-        let own = match revision.value.iter().find_map(|it| it.sightings.get(name)) {
-            Some(sighting) => clock.age(sighting, now),
-            None => now.files.duration_since(delivered).unwrap_or_default(),
-        };
-        own.max(restored.flatten().unwrap_or_default().unsigned_abs())
     }
 
     async fn ship_files(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Infallible {

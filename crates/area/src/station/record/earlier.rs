@@ -14,6 +14,7 @@ use serde_bytes::ByteBuf;
 use summary::{Delivery, Digest};
 
 use super::gain::{self, Gains};
+use super::gauges::FileGauges;
 use super::recall::{Excerpt, Sheet, columns};
 use super::{Duty, Entry, Gauges, Orders};
 use crate::agent::Setting;
@@ -82,10 +83,9 @@ pub fn entries(disk: &dyn Disk, state: &Path, outputs: &Path) -> Vec<Entry> {
     }
 
     if disk.exists(READINGS).unwrap_or(true) {
-        let gauges = load(disk, READINGS, "newest readings", 2).map(Gauges::of_third_release);
-        entries.push(Entry::Gauges(
-            gauges.unwrap_or(Gauges::default().after_loss()).into(),
-        ));
+        let gauges = load(disk, READINGS, "newest readings", 2).map(FileGauges::of_third_release);
+        let gauges = gauges.map_or(Gauges::default().after_loss(), Gauges::from);
+        entries.push(Entry::Gauges(gauges.into()));
     }
     type Kept = (Option<Excerpt>, Option<BTreeMap<String, Digest>>);
     if let Some((rows, Some(scales))) = load::<Kept>(disk, ROWS, "recent rows of the forecast", 2) {

@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Entry, Record, earlier};
 use crate::archive::PAGES;
-use crate::station::state::is_witnessed;
 
 const FILE: &str = "journal";
 /// Its name once it could not be kept up. A rename needs no room.
@@ -133,11 +132,11 @@ impl Journal {
         record: &Record,
     ) -> io::Result<()> {
         // To lose a heartbeat only makes the next start's gap longer. A summary can be made again, and
-        // readings carry their own times.
+        // the meter has its own log.
         let is_heartbeat = entries.iter().all(|it| match it {
             Entry::Until(_) | Entry::Active(_) | Entry::Heard(_) | Entry::Proved(_) => true,
             Entry::Control(control) => !control.is_lost,
-            Entry::Delivered(name, _) => !is_witnessed(name),
+            Entry::MeterSamples(..) => true,
             _ => false,
         });
         let added = Vec::from_iter(lines(entries).into_iter().chain(self.seal()));

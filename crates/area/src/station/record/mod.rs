@@ -5,7 +5,6 @@
 
 mod account;
 mod control;
-mod deliveries;
 mod earlier;
 pub mod gain;
 mod gauges;
@@ -13,6 +12,8 @@ mod journal;
 mod lists;
 mod orders;
 mod recall;
+mod retired;
+mod samples;
 mod units;
 mod wiring;
 
@@ -28,20 +29,20 @@ use summary::Digest;
 
 pub use account::{Account, Unseen};
 pub use control::{Carriers, Control};
-pub use deliveries::{Circumstances, Log, Logged, is_part_of_copy, slack_of_copy, trails_copy};
 use gain::Gains;
-pub use gauges::{CLOCK_ERROR, Gauges};
+pub use gauges::{CLOCK_ERROR, Gauges, Source};
 pub use journal::Journal;
 pub use lists::awaited_lists;
 pub use orders::{Duty, Orders, Schedule};
-pub use recall::{Figures, Model, Recall};
+pub use recall::{Figures, KEPT_BEFORE, Model, Recall};
+pub use samples::{ChargeSamples, Samples};
 pub use wiring::Wiring;
 
 use super::clock::Clock;
 use super::inputs::Switch;
 use super::outputs::Told;
 use super::telecontrol::Points;
-use crate::agent::Setting;
+use crate::agent::{MeterRows, Setting};
 
 /// By tie: its last revision, when the area first heard of that, and its feeder.
 pub type News = BTreeMap<String, (u64, Timestamp, String)>;
@@ -52,15 +53,8 @@ pub type Overlaps = BTreeMap<String, (u64, Timestamp)>;
 /// By who refers to a branch, and how: the element that it has always meant.
 pub type Pins = BTreeMap<(String, String), grid::Identity>;
 
-/// By file: why an earlier active copy refused it, and the digest of the one that stood.
+/// By file: why it counts as refused since an upgrade, and the digest of the one that stood.
 pub type Refusals = BTreeMap<String, (String, Option<Digest>)>;
-
-/// Those of which a file that was never read may have had news.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Doubts {
-    pub ties: BTreeSet<String>,
-    pub stores: BTreeSet<String>,
-}
 
 /// A full summary, and what it was proved for.
 #[derive(Serialize, Deserialize)]
@@ -105,15 +99,13 @@ pub struct Record {
     /// A cycle's start, and how many bytes of its quota are used.
     pub quota: (Timestamp, u64),
     pub refusals: Refusals,
-    pub doubts: Doubts,
+    pub samples: Samples,
     /// What the writer last heard from the registry, and its clock. Only its own machine has this.
     pub heard: Option<Arc<(Setting, Clock)>>,
     /// Whether another machine may run as the writer, or have run since: the record was copied or shipped
     /// here, or this copy has had to wait. It stays so until the registry makes this copy active.
     pub is_foreign: bool,
-    /// To this machine.
-    pub deliveries: Arc<Log>,
-    /// The switches that it was given while it waited, and that the registry has yet to hear of.
+    /// The switches that 0.5.0 was given while it waited, and that the registry has yet to hear of.
     pub own_switches: Vec<Switch>,
     /// Only one of two copies keeps it.
     pub proved: Option<Arc<Proved>>,
@@ -142,7 +134,8 @@ pub enum Entry {
     Summed(Timestamp),
     /// What that has come to.
     LongAgo(Arc<Gains>, SignedDuration),
-    Gauges(Arc<Gauges>),
+    /// Retired after 0.5.0, as are `Marks`, `Delivered` and `Doubts`.
+    FileGauges(gauges::FileGauges),
     Figures(Figures),
     Sheets(Vec<Arc<recall::Sheet>>),
     Switches(Vec<Switch>),
@@ -151,16 +144,14 @@ pub enum Entry {
     Active(Timestamp),
     Heard(Option<Arc<(Setting, Clock)>>),
     Refusals(Refusals),
-    /// Forgets all but its own deliveries. Another copy's record follows.
+    /// Forgets all but its own switches. Another copy's record follows.
     Afresh,
     Foreign(bool),
-    /// Only 0.4.0 wrote these.
-    Marks(BTreeMap<String, deliveries::Mark>),
+    Marks(retired::Marks),
     Proved(Arc<Proved>),
     Mistimed(Timestamp),
     Points(Arc<Points>),
-    /// `None` for a file that is no longer read.
-    Delivered(String, Option<Arc<Logged>>),
+    Delivered(String, Option<Arc<retired::Logged>>),
     OwnSwitches(Vec<Switch>),
     News(News),
     AddedTies(BTreeSet<String>),
@@ -168,17 +159,18 @@ pub enum Entry {
     Overlaps(Overlaps),
     Carriers(Carriers),
     Control(Control),
-    Doubts(Doubts),
+    Doubts(retired::Doubts),
+    Gauges(Arc<Gauges>),
+    /// With when they came.
+    MeterSamples(Arc<MeterRows>, Timestamp),
+    ChargeSamples(Arc<ChargeSamples>),
 }
 
 impl Entry {
     /// Whether it is true only of the machine that made it.
     pub fn is_local(&self) -> bool {
         use Entry::*;
-        matches!(
-            self,
-            Heard(_) | Foreign(_) | Marks(_) | Delivered(..) | OwnSwitches(_)
-        )
+        matches!(self, Heard(_) | Foreign(_) | OwnSwitches(_))
     }
 }
 
@@ -204,10 +196,9 @@ impl Default for Record {
             control: None,
             quota: Default::default(),
             refusals: Refusals::new(),
-            doubts: Doubts::default(),
+            samples: Samples::default(),
             heard: None,
             is_foreign: false,
-            deliveries: Arc::default(),
             own_switches: Vec::new(),
             proved: None,
             added_ties: BTreeSet::new(),
@@ -254,20 +245,14 @@ impl Record {
             Entry::Quota(start, used) => self.quota = (start, used),
             Entry::Heard(heard) => self.heard = heard,
             Entry::Refusals(refusals) => self.refusals = refusals,
-            Entry::Doubts(doubts) => self.doubts = doubts,
+            Entry::FileGauges(gauges) => self.gauges = Arc::new(gauges.into()),
+            Entry::MeterSamples(rows, came) => self.samples.take_meter(&rows, came),
+            Entry::ChargeSamples(samples) => self.samples.charges = samples,
+            Entry::Marks(_) | Entry::Delivered(..) | Entry::Doubts(_) => {}
             Entry::Afresh => {
                 let old = std::mem::take(self);
-                (self.deliveries, self.own_switches) = (old.deliveries, old.own_switches);
+                self.own_switches = old.own_switches;
                 self.is_foreign = true;
-            }
-            Entry::Marks(marks) => {
-                self.deliveries =
-                    Log::from_iter(marks.into_iter().map(|it| (it.0, it.1.into()))).into();
-            }
-            Entry::Delivered(name, logged) => {
-                let log = Arc::make_mut(&mut self.deliveries);
-                log.remove(&name);
-                log.extend(logged.map(|it| (name, Arc::unwrap_or_clone(it))));
             }
             Entry::OwnSwitches(switches) => self.own_switches = switches,
             Entry::Proved(proved) => self.proved = Some(proved),
@@ -305,10 +290,7 @@ impl Record {
             Entry::Heard(self.heard.clone()),
             Entry::OwnSwitches(self.own_switches.clone()),
         ];
-        let logged = self.deliveries.iter();
-        entries.extend(logged.map(|it| Entry::Delivered(it.0.clone(), Some(it.1.clone().into()))));
-        let doubts = Some(self.doubts.clone()).filter(|it| *it != Doubts::default());
-        entries.extend(doubts.map(Entry::Doubts));
+        entries.extend(self.samples.entries());
         entries.extend(self.proved.clone().map(Entry::Proved));
         entries.extend(self.orders.iter().cloned().map(Entry::Orders));
         let told = self.told.iter();

@@ -5,6 +5,7 @@
 //! tells a real change from that: its columns don't make up for it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use grid::{Area, Complex, Device, Forecast, Kind, PERIOD, Profile};
@@ -15,10 +16,11 @@ use summary::Digest;
 
 use super::Entry;
 use super::units::changes_of_unit;
-use crate::station::inputs::{FORECAST, Inputs};
+use crate::station::inputs::{FORECAST, Inputs, Issue};
 
 /// The periods that are kept before a cycle's first, and from it on.
-const KEPT: [i32; 2] = [12, 24];
+pub const KEPT_BEFORE: i32 = 12;
+const KEPT_AFTER: i32 = 24;
 
 /// A column that makes up for this share of a device's change may have been restated with it.
 const MADE_UP: f64 = 0.25;
@@ -34,7 +36,7 @@ pub struct Sheet {
     pub forecast: Digest,
     /// That of the [`Figures`] that it was made for.
     pub figures: Digest,
-    /// `None` if it came from an old copy of the state, and so is not worth keeping.
+    /// `None` if it has none near the cycle.
     pub rows: Option<Excerpt>,
 }
 
@@ -42,7 +44,7 @@ impl Sheet {
     /// The logarithm of how much a column has grown in a `newer` sheet, if the rows that both have show it.
     fn growth(&self, name: &str, newer: &Self) -> Option<f64> {
         let from = self.rows.as_ref()?.0.max(newer.rows.as_ref()?.0);
-        let times = (0..KEPT[0] + KEPT[1]).map(|row| from + PERIOD * row);
+        let times = (0..KEPT_BEFORE + KEPT_AFTER).map(|row| from + PERIOD * row);
         let pairs = times.map_while(|it| self.value(name, it).zip(newer.value(name, it)));
         let sums = pairs.fold((0.0, 0.0), |sum, it| {
             (sum.0 + it.0.abs(), sum.1 + it.1.abs())
@@ -135,16 +137,6 @@ impl Recall {
         figures.chain([Entry::Sheets(self.sheets.clone())])
     }
 
-    /// The digest of the last forecast that it was given.
-    pub fn forecast(&self) -> Option<Digest> {
-        self.sheets.last().map(|it| it.forecast)
-    }
-
-    /// The digests of all that it has rows of.
-    pub fn forecasts(&self) -> impl Iterator<Item = Digest> {
-        self.sheets.iter().map(|it| it.forecast)
-    }
-
     /// The newest that has a row for this time.
     pub fn sheet_for(&self, time: Timestamp) -> Option<&Arc<Sheet>> {
         self.sheets.iter().rfind(|it| it.value("", time).is_some())
@@ -161,8 +153,16 @@ impl Recall {
     ///
     /// New figures may come a little before the forecast that goes with them. So the one in force is taken
     /// to be for them only once they `have_stood`.
-    pub fn keep(&self, inputs: &Inputs, start: Option<Timestamp>, have_stood: bool) -> Vec<Entry> {
-        let (forecast, figures) = (&inputs.area.forecast, &inputs.figures);
+    pub fn keep(
+        &self,
+        (inputs, issues): (&Inputs, &[Issue]),
+        start: Option<Timestamp>,
+        have_stood: bool,
+    ) -> Vec<Entry> {
+        let Some((highest, lower)) = issues.split_last() else {
+            return Vec::new();
+        };
+        let (forecast, figures) = (&highest.rows, &inputs.figures);
         let mut sheets = self.sheets.clone();
         // 0.3.0 kept only a digest of the figures.
         if let [only] = &mut sheets[..]
@@ -172,19 +172,27 @@ impl Recall {
             Arc::make_mut(only).figures = figures.digest;
         }
         let known = sheets.last().and_then(|it| Some(it.rows.as_ref()?.0));
-        let from = start.map_or(known.unwrap_or(forecast.start), |it| it - PERIOD * KEPT[0]);
-        let until = from + PERIOD * (KEPT[0] + KEPT[1]);
+        let from = start.map_or(known.unwrap_or(forecast.start), |it| {
+            it - PERIOD * KEPT_BEFORE
+        });
+        let until = from + PERIOD * (KEPT_BEFORE + KEPT_AFTER);
         let rows = forecast.excerpt(from..until.max(forecast.start + PERIOD));
-        let same = sheets.pop_if(|it| it.forecast == inputs.forecast);
+        let same = sheets.pop_if(|it| it.forecast == highest.id.digest);
         let is_new_forecast = same.is_none();
         let newest = Arc::new(Sheet {
-            forecast: inputs.forecast,
+            forecast: highest.id.digest,
             figures: (same.as_ref().filter(|_| !have_stood))
                 .map_or(figures.digest, |it| it.figures),
-            rows: rows.filter(|_| same.is_none_or(|it| it.rows.is_some())),
+            rows,
         });
         let mut known = BTreeMap::from([(figures.digest, figures.clone())]);
-        for sheet in sheets.iter_mut().filter(|_| is_new_forecast) {
+        let earliest = from.min(forecast.start - PERIOD * KEPT_BEFORE);
+        let span = earliest..forecast.start + PERIOD * KEPT_AFTER;
+        let added = add_sheets(&mut sheets, lower, span, figures.digest);
+        let is_due = |it: &Sheet| {
+            is_new_forecast || newest.figures == figures.digest && added.contains(&it.forecast)
+        };
+        for sheet in sheets.iter_mut().filter(|it| is_due(it)) {
             if let Some(own) = self.with_real_changes(sheet, &newest, figures) {
                 Arc::make_mut(sheet).figures = own.digest;
                 known.insert(own.digest, own);
@@ -228,17 +236,6 @@ impl Recall {
             }
         }
         Some(Figures::encode(&all))
-    }
-
-    /// For a state that was put back, whose rows may have changed before they were dropped. Its forecast
-    /// is still in force, and `outdated`, if the folder's is refused.
-    pub fn forget(outdated: Option<&Inputs>) -> Entry {
-        let sheet = |inputs: &Inputs| Sheet {
-            forecast: inputs.forecast,
-            figures: inputs.figures.digest,
-            rows: None,
-        };
-        Entry::Sheets(outdated.map(sheet).map(Arc::new).into_iter().collect())
     }
 
     /// The model from `start` on, with each row that its forecast has dropped as it last stood. Only the
@@ -310,6 +307,55 @@ impl Recall {
         }
         Ok(Model { area, restated })
     }
+}
+
+/// Puts each forecast that has no sheet in its place by revision, and gives their digests. Those came late,
+/// or before the record began.
+///
+/// One that may be older than the `present` figures gets those of the sheet before it, and the next
+/// forecast shows which changes are real. With no such sheet its rows say nothing, nor do older ones.
+fn add_sheets(
+    sheets: &mut Vec<Arc<Sheet>>,
+    issues: &[Issue],
+    span: Range<Timestamp>,
+    present: Digest,
+) -> Vec<Digest> {
+    let mut added = Vec::new();
+    for (rank, issue) in issues.iter().enumerate() {
+        let forecast = issue.id.digest;
+        if sheets
+            .iter()
+            .any(|it| it.forecast == forecast && it.rows.is_some())
+        {
+            continue;
+        }
+        let Some(rows) = issue.rows.excerpt(span.clone()) else {
+            continue;
+        };
+        let is_higher = |it: &Arc<Sheet>| {
+            issues[rank + 1..]
+                .iter()
+                .any(|own| own.id.digest == it.forecast)
+        };
+        let place = sheets.iter().position(is_higher).unwrap_or(sheets.len());
+        let figures = match sheets[..place].last() {
+            _ if issue.is_for_model => present,
+            Some(before) => before.figures,
+            None => Digest::of(&[]),
+        };
+        let rows = Some(rows);
+        sheets.insert(
+            place,
+            Sheet {
+                forecast,
+                figures,
+                rows,
+            }
+            .into(),
+        );
+        added.push(forecast);
+    }
+    added
 }
 
 /// The devices with their `old` figures, or the id of one whose old rows say nothing about it.

@@ -7,13 +7,13 @@ use grid::{Area, Conditions, Day, Device, Kind};
 use ledger::Terms;
 use summary::Digest;
 
-use crate::station::inputs::Revision;
+use crate::station::inputs::Current;
 use crate::station::record::Model;
 use crate::station::record::gain::SAME_MWH;
 
 #[derive(Clone)]
 pub struct Case {
-    pub revision: Revision,
+    pub revision: Current,
     pub area: Arc<Area>,
     /// As in [`Model::restated`].
     pub restated: Option<Arc<Area>>,
@@ -38,7 +38,7 @@ impl Case {
     /// The batteries whose charge is `unknown` are left out, unless they act on the network even while they
     /// rest. It gives `like` again if nothing has changed.
     pub fn new(
-        revision: &Revision,
+        revision: &Current,
         Model { area, restated }: Model,
         mut conditions: Conditions,
         unknown: BTreeSet<String>,
@@ -117,7 +117,7 @@ impl Case {
     }
 
     /// Stores that are off, behind a tie that a neighbour feeds, may hold anything.
-    fn is_like(&self, revision: &Revision, other: &Conditions) -> bool {
+    fn is_like(&self, revision: &Current, other: &Conditions) -> bool {
         let own = &self.conditions.stores;
         let is_same = |((id, own), (other_id, other)): ((&String, &f64), (&String, &f64))| {
             id == other_id && ((own - other).abs() <= SAME_MWH || self.off.contains(id))

@@ -1,6 +1,6 @@
 //! Keeps what was known under a device's numbered id from passing to the next device with that id.
 //!
-//! The inbox refuses files that trade ids outright. This covers an id that was unused in between, and a
+//! The judge refuses files that trade ids outright. This covers an id that was unused in between, and a
 //! device that gets an unused one.
 
 use super::State;

@@ -98,7 +98,7 @@ impl State {
 
     pub(super) fn review_masters(&mut self) {
         let is_booking = self.is_booking();
-        let witnessed = &mut self.dating.witnessed.carriers;
+        let witnessed = &mut self.witness.note.carriers;
         match self.record.carriers.cmp(witnessed) {
             Ordering::Greater => witnessed.clone_from(&self.record.carriers),
             Ordering::Less if is_booking => {

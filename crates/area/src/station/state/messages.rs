@@ -1,16 +1,17 @@
 //! What goes into the state machine, and what comes out.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
 
-use super::{Deliveries, Report, Witnessed};
+use super::{Report, Witnessed};
 use crate::Alarm;
-use crate::agent::{Setting, Unheeded};
+use crate::agent::{MeterRows, Setting, Unheeded};
 use crate::station::clock::Answers;
-use crate::station::inputs::{Horizon, Revision, Switch};
+use crate::station::inputs::charge::Rows;
+use crate::station::inputs::{Current, Horizon};
 use crate::station::outputs::{Draft, Output, Writing, Written};
 use crate::station::record::{Entry, Orders, Proved, Record};
 use crate::station::search::{Checked, Decision, Search};
@@ -18,10 +19,11 @@ use crate::station::telecontrol::{Masters, Switchgear};
 use crate::turns::Urgency;
 
 pub enum Event {
-    /// Every revision comes, however briefly it was in force.
-    Inputs(Revision),
-    /// Its sender waits to hear that the journal has all that came of it, or why not.
-    Sent(mpsc::Sender<Result<(), String>>),
+    /// Every state comes, however briefly it was in force.
+    Inputs(Current),
+    /// From a gateway.
+    MeterSamples(Arc<MeterRows>),
+    ChargeSamples(Arc<Rows>),
     /// The agent is at work on this cycle. The state may lack the proof of the last summary that it saved.
     Heard {
         setting: Box<Setting>,
@@ -40,12 +42,6 @@ pub enum Event {
     StandBy(String),
     /// That copy has made these entries.
     Mirrored(Vec<Entry>),
-    /// It has these in force, and its files are about to follow.
-    Shipped(Deliveries, Option<jiff::Timestamp>),
-    /// The active copy has shipped its record, and its files differ from these only under those names.
-    Compared(Revision, Vec<String>),
-    /// The id and the digest of each that the standby has in force.
-    Received(Option<super::Deliveries>),
     /// What the registry knows of the inputs.
     Witnessed(Witnessed),
     Proved(Arc<Proved>),
@@ -99,11 +95,6 @@ pub enum Job {
     Save(Vec<Entry>, Box<Record>),
     /// Ends in [`Event::Switched`].
     Switch(super::Sending),
-    /// Renames `ties.csv`, and keeps the switches of `others` beside it. Failing that, it keeps `all` elsewhere.
-    Receipt {
-        others: Vec<Switch>,
-        all: Vec<Switch>,
-    },
     AskTime,
     JudgeAgain,
 }

@@ -4,14 +4,11 @@
 //! An event only changes what is known. The same few stages then bring everything else up to date, so
 //! no outcome depends on which event came.
 
-mod backlog;
 mod booking;
 mod confirming;
 mod course;
-mod dating;
 mod desk;
 mod device_ids;
-mod losses;
 mod masters;
 mod messages;
 mod outlook;
@@ -19,6 +16,7 @@ mod overlaps;
 mod pins;
 mod report;
 mod role;
+mod samples;
 mod steering;
 mod stores;
 mod study;
@@ -30,25 +28,24 @@ mod witness;
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use grid::PERIOD;
-use inbox::Absence;
 use jiff::Timestamp;
+use summary::Digest;
 
 pub use course::PATIENCE;
-pub use dating::Deliveries;
 pub use messages::{Command, Event, Job};
 pub use report::Report;
 pub use switches::Sending;
-pub use witness::{Witnessed, is_witnessed};
+pub use witness::Witnessed;
 
 use super::clock::{Moment, Now};
-use super::inputs::{AGEING, FORECAST, Horizon, Revision, absence};
+use super::inputs::{AGEING, Current, Horizon};
 use super::outputs::{Output, Told};
 use super::past::Past;
-use super::record::{Entry, Recall, Record};
+use super::record::{Entry, Record};
 use super::search::Checked;
 use crate::Config;
 use crate::agent::{Setting, Unheeded};
@@ -71,8 +68,8 @@ pub struct Start {
     pub sealed: Option<Moment>,
     /// The incarnation that they name.
     pub named: Option<u64>,
-    /// The inputs that were saved, and then those in the folder.
-    pub revisions: Vec<Revision>,
+    /// The inputs that had been accepted, and then each state that they have gone through since.
+    pub revisions: Vec<Current>,
 }
 
 pub struct State {
@@ -87,9 +84,10 @@ pub struct State {
     announced: u64,
     next_tick: Duration,
 
-    revision: Revision,
-    dating: dating::Dating,
-    backlog: backlog::Backlog,
+    revision: Current,
+    witness: witness::Witness,
+    /// The ties that the config file has changed, until the documents from the stop are judged.
+    edited_ties: Vec<String>,
     /// When the devices' figures last changed.
     restated_at: Duration,
     are_fresh: [bool; 3],
@@ -114,7 +112,7 @@ pub struct State {
     desk: desk::Desk,
     switching: switches::Switching,
     switchyard: switchyard::Switchyard,
-    /// Why each file that the inbox accepted is still not acted on.
+    /// Why each file that was accepted is still not acted on.
     unused: BTreeMap<&'static str, String>,
     report: Report,
 }
@@ -129,8 +127,6 @@ struct Saving {
     /// How many will be, once the save that is under way has ended.
     under_way: Option<u64>,
     failure: Option<String>,
-    /// Each sender that waits, and for how many.
-    senders: Vec<(u64, mpsc::Sender<Result<(), String>>)>,
 }
 
 impl State {
@@ -148,9 +144,13 @@ impl State {
             changed_at: None,
             announced: 0,
             next_tick: now.steady,
-            revision: start.revisions.first().expect("an inbox has one").clone(),
-            dating: dating::Dating::new(&start.record, start.is_behind),
-            backlog: backlog::Backlog::default(),
+            revision: start
+                .revisions
+                .first()
+                .expect("a first hearing gives one")
+                .clone(),
+            witness: witness::Witness::default(),
+            edited_ties: Vec::new(),
             restated_at: now.steady,
             are_fresh: [true; 3],
             horizon: Horizon::default(),
@@ -172,21 +172,15 @@ impl State {
             record: start.record,
             had_followed: start.past.has_followed,
         };
-        state.switching.recall(start.past.switches);
         state.booking.sealed = start.sealed.filter(|_| !start.is_behind);
-        let (edited, forecast) = (state.edited_ties(), state.record.recall.forecast());
-        state.begin_forecasts();
-        state.note_added_ties(&edited);
-        for revision in start.revisions {
-            // Such a tie is meant for the folder's network, and not for the one that was saved.
-            state.unpin(&edited);
-            state.take_inputs(revision, true);
+        let edited = state.edited_ties();
+        if start.is_behind {
+            state.note(Entry::Sheets(Vec::new()));
         }
-        // Others may have come and gone unseen, and changed a row that this one has dropped.
-        let inputs = state.revision.value.as_ref().ok();
-        let has_new_forecast = inputs.is_some_and(|it| !state.follows_directly(forecast, it));
-        if start.is_behind || has_new_forecast {
-            state.forget_rows();
+        state.note_added_ties(&edited);
+        state.edited_ties = edited;
+        for revision in start.revisions {
+            state.take_inputs(revision, true);
         }
         state
     }
@@ -203,7 +197,8 @@ impl State {
             self.apply(event);
         }
         self.resume_unconfirmed();
-        self.date_inputs();
+        self.review_note();
+        self.horizon.is_active = self.heard.is_some() && !self.is_waiting();
         if is_tick && self.timing.deadline().is_some() {
             self.order(Job::AskTime);
         }
@@ -252,9 +247,13 @@ impl State {
             | Event::Decided(_)
             | Event::Quota(..)
             | Event::Proved(_)
+            | Event::MeterSamples(_)
+            | Event::ChargeSamples(_)
             | Event::Unused(..)
                 if self.is_waiting() => {}
             Event::Inputs(revision) => self.take_inputs(revision, false),
+            Event::MeterSamples(rows) => self.take_meter_samples(rows),
+            Event::ChargeSamples(rows) => self.take_charge_samples(rows),
             Event::Heard {
                 setting,
                 lacks_proof,
@@ -268,19 +267,11 @@ impl State {
                     true => self.horizon.note_open(&setting),
                     false => self.horizon.note(&setting),
                 }
-                self.drop_reported_switches(&setting);
             }
             Event::Opened(_) => {}
             Event::StandBy(cause) => self.stand_by(cause),
             Event::Mirrored(entries) => self.mirror(entries),
-            Event::Shipped(shipped, began) => self.dating.take_shipment(shipped, began, self.now),
-            Event::Compared(revision, differences) => self.trim_backlog(&revision, &differences),
-            Event::Received(held) => self.dating.take_receipt(held),
-            Event::Sent(sender) => {
-                self.date_inputs();
-                self.saving.senders.push((self.saving.noted, sender));
-            }
-            Event::Witnessed(witnessed) => self.dating.hear(witnessed),
+            Event::Witnessed(witnessed) => self.witness.hear(witnessed),
             Event::Proved(proved) => self.note(Entry::Proved(proved)),
             Event::TookOver(orders) => self.take_over(orders),
             Event::Active(incarnation, asked) => self.confirm(incarnation, asked),
@@ -310,56 +301,56 @@ impl State {
         }
     }
 
-    fn take_inputs(&mut self, revision: Revision, is_at_start: bool) {
+    fn take_inputs(&mut self, revision: Current, is_at_start: bool) {
+        // Such a tie is meant for a network that came during the stop, and not for the one before.
+        let edited = take(&mut self.edited_ties);
+        self.unpin(&edited);
+        self.edited_ties = if revision.awaits_verdicts {
+            edited
+        } else {
+            Vec::new()
+        };
         self.follow_buses(&revision);
         let revision = self.lay_points(revision);
         let before = std::mem::replace(&mut self.revision, revision);
-        self.log_deliveries();
-        let is_removed = |it: &String| {
-            absence(it) == Absence::Meaningful && !self.revision.files.contains_key(it)
-        };
-        if !is_at_start && before.files.keys().any(is_removed) {
-            // The inbox has waited for another to take its place, and the outputs were wrong meanwhile.
-            let went = self.now.steady.saturating_sub(inbox::FINISHING);
-            self.changed_at = Some(self.changed_at.map_or(went, |it| it.min(went)));
-        }
-        let inputs = self.revision.value.clone();
-        inputs.iter().for_each(|it| self.heed_losses(it, &before));
-        if self.role.is_paired && !self.role.is_confirmed {
-            inputs.iter().for_each(|it| self.keep_switches(it, &before));
-            self.add_to_backlog(&before);
-        }
         if !self.is_mirror() {
             let before = Some(&before).filter(|_| !is_at_start);
             self.review_refusals(before);
             self.act_on_inputs(before);
-            inputs.iter().for_each(|it| self.take_switches(it));
+            self.take_switches();
         }
     }
 
     /// A start, or a takeover, has none `before`.
-    fn act_on_inputs(&mut self, before: Option<&Revision>) {
-        if let Ok(inputs) = self.revision.value.clone() {
-            let is_at_start = before.is_none();
-            let before = before.and_then(|it| it.value.as_deref().ok());
-            if before.is_none_or(|it| it.figures.digest != inputs.figures.digest) {
+    fn act_on_inputs(&mut self, before: Option<&Current>) {
+        let now = self.revision.clone();
+        if let Ok(inputs) = &now.value {
+            let model = before.and_then(|it| it.value.as_deref().ok());
+            if model.is_none_or(|it| it.figures.digest != inputs.figures.digest) {
                 self.restated_at = self.now.steady;
             }
-            if !self.role.is_confirmed && !self.role.forecasts.contains(&inputs.forecast) {
-                self.role.forecasts.push(inputs.forecast);
-            }
-            if !is_at_start && self.has_found_forecast(&inputs) {
-                self.forget_rows();
-            }
-            if before.is_none_or(|it| it.files != inputs.files) {
+            if model.is_none() || before.is_some_and(|it| it.used != now.used) {
                 self.keep_rows();
             }
-            if before.is_none_or(|it| !Arc::ptr_eq(&it.charges, &inputs.charges)) {
-                self.take_charges(&inputs, is_at_start);
+            if model.is_none() || before.is_some_and(|it| !Arc::ptr_eq(&it.charges, &now.charges)) {
+                self.take_charges();
             }
-            self.check_pins(&inputs);
+            self.check_pins(inputs);
         }
         self.change();
+    }
+
+    /// What counts as refused since an upgrade stays so, until that file is delivered again.
+    fn review_refusals(&mut self, before: Option<&Current>) {
+        let mut refusals = self.record.refusals.clone();
+        refusals.retain(|name, (_, stood)| {
+            let file = self.revision.files.get(name);
+            before.is_none_or(|it| it.files.get(name) == file)
+                && file.map(|it| Digest::of(&it.bytes)) == *stood
+        });
+        if refusals != self.record.refusals {
+            self.note(Entry::Refusals(refusals));
+        }
     }
 
     fn hear(&mut self, setting: Setting, lacks_proof: bool) {
@@ -369,13 +360,11 @@ impl State {
         let (incarnation, is_live) = (setting.incarnation, setting.is_live);
         self.take_setting(setting);
         let is_first = !std::mem::replace(&mut self.role.is_confirmed, true);
-        self.dating.is_due |= is_first;
         if is_first {
-            self.clear_backlog();
             self.queue_own_switches();
             let was_mirrored = take(&mut self.role.was_mirrored);
-            if is_live && (lacks_proof && !was_mirrored || self.has_missed_forecast()) {
-                self.forget_rows();
+            if is_live && lacks_proof && !was_mirrored {
+                self.rebuild_rows();
                 self.change();
             }
         }
@@ -454,16 +443,15 @@ impl State {
         };
         let have_stood = self.now.steady - self.restated_at >= PERIOD.unsigned_abs();
         let start = self.heard.as_ref().map(|it| it.start);
-        for entry in self.record.recall.keep(inputs, start, have_stood) {
+        let forecasts = (&**inputs, &self.revision.forecasts[..]);
+        for entry in self.record.recall.keep(forecasts, start, have_stood) {
             self.note(entry);
         }
     }
 
-    fn forget_rows(&mut self) {
-        let inputs = self.revision.value.as_deref().ok();
-        self.note(Recall::forget(
-            inputs.filter(|_| self.revision.refused.contains_key(FORECAST)),
-        ));
+    /// For a record that may be an old one. The kept forecasts have the rows, though not their figures.
+    fn rebuild_rows(&mut self) {
+        self.note(Entry::Sheets(Vec::new()));
         self.keep_rows();
     }
 
@@ -486,11 +474,6 @@ impl State {
     /// Nothing waits for it, so a slow disk holds up no withdrawal.
     fn save(&mut self, is_tick: bool) {
         let saving = &mut self.saving;
-        saving.senders.retain(|(noted, sender)| {
-            let outcome = (*noted <= saving.saved).then_some(Ok(()));
-            let outcome = outcome.or(saving.failure.clone().map(Err));
-            outcome.map(|it| sender.send(it)).is_none()
-        });
         if saving.saved < saving.noted
             && saving.under_way.is_none()
             && (is_tick || saving.failure.is_none())
@@ -505,7 +488,7 @@ impl State {
         self.basis
     }
 
-    pub fn revision(&self) -> Revision {
+    pub fn revision(&self) -> Current {
         self.revision.clone()
     }
 }

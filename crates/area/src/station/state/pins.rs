@@ -9,7 +9,7 @@ use grid::Bindings;
 
 use super::State;
 use crate::Tie;
-use crate::station::inputs::{Inputs, Revision, SWITCHING};
+use crate::station::inputs::{Current, Inputs, SWITCHING};
 use crate::station::record::Entry;
 
 /// Listed with the refused files while a new network has put another element in such a branch's place.
@@ -61,7 +61,7 @@ impl State {
     }
 
     /// Takes pins and points along to the numbers that their buses have in the `next` files.
-    pub(super) fn follow_buses(&mut self, next: &Revision) {
+    pub(super) fn follow_buses(&mut self, next: &Current) {
         let (Ok(then), Ok(now), false) =
             (self.revision.value.clone(), &next.value, self.is_mirror())
         else {

@@ -6,7 +6,7 @@ use jiff::Timestamp;
 
 use super::course::Course;
 use super::{Command, State, Witnessed};
-use crate::station::inputs::{FORECAST, TIE_SWITCHES};
+use crate::station::inputs::TIE_SWITCHES;
 use crate::station::record::Duty;
 use crate::status::{OUTPUTS, PointStates, STANDBY, UNSAFE_BAND};
 use crate::{Alarm, Status};
@@ -83,15 +83,7 @@ impl State {
         let held = self.steering.current().iter().find(is_held).map(|it| {
             format!("the schedule for {} failed, and the plans would break a limit, so unscheduled outputs stand", it.orders.start)
         });
-        let is_unsure = |start: &Timestamp| {
-            (self.record.recall.sheet_for(*start))
-                .is_some_and(|it| self.dating.unsure_forecasts.contains(&it.forecast))
-        };
-        let unsure = decisions.iter().map(|it| it.output.start).find(is_unsure).map(|it| {
-            format!("{FORECAST} came unwatched, and has no row for {it}, so an earlier one's stands. Deliver one with that period")
-        });
         let warnings = [
-            ("forecast", unsure),
             ("unscheduled", held),
             (
                 "schedule",
@@ -118,18 +110,20 @@ impl State {
         let of_ties = self.switching.refusal().or(self.wait_for_other_copy());
         let unused = unused.chain(of_ties.map(|it| (TIE_SWITCHES, it)));
         let inherited = self.record.refusals.iter();
-        let inherited = inherited.filter(|(file, it)| !self.dating.outdates(file, it.1));
         let unused = unused.chain(inherited.map(|(file, it)| (&**file, it.0.clone())));
-        let missed = self.dating.missed.iter();
+        let missed = self.missed().iter();
         let unused = unused.chain(missed.map(|(file, cause)| (&**file, cause.clone())));
+        let judged = (self.revision.refused.iter()).map(|it| (&**it.0, it.1.clone()));
         let mut refused = BTreeMap::new();
-        for (file, cause) in unused.filter(|it| !self.revision.refused.contains_key(it.0)) {
-            if last.refused.get(file) != Some(&cause) {
-                tracing::warn!(file, cause, "an input was refused");
-            }
-            refused.insert(file.into(), cause);
+        for (file, cause) in unused.chain(judged) {
+            refused.insert(file.to_owned(), cause);
         }
-        refused.extend(self.revision.refused.clone());
+        for (file, cause) in refused
+            .iter()
+            .filter(|it| last.refused.get(it.0) != Some(it.1))
+        {
+            tracing::warn!(file, cause, "an input was refused");
+        }
 
         let failure = self
             .desk
@@ -149,11 +143,7 @@ impl State {
             },
             warnings: warnings.into_iter().chain(mistake).collect(),
             refused,
-            // An area that has lost its pair would leave the registry's dates untrue.
-            to_witness: self.role.is_confirmed.then(|| match self.role.is_paired {
-                true => self.dating.witnessed.clone(),
-                false => self.dating.witnessed.only_points(),
-            }),
+            to_witness: self.to_witness(),
             fault: failure.map(|it| format!("the outputs or the state can't be written: {it}")),
             unwritten: self.desk.unwritten().map(|it| (it.cycle, it.start)),
             followed: written

@@ -3,14 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use inbox::{Absence, Content};
 use jiff::Timestamp;
-use summary::Digest;
 
 use super::{State, booking, stores};
 use crate::agent::Setting;
 use crate::station::clock::TOLERANCE;
-use crate::station::inputs::{Revision, absence};
 use crate::station::record::{Entry, Orders, Record};
 
 /// How long a start waits for the registry, before it goes by what its record has heard.
@@ -28,8 +25,6 @@ pub struct Role {
     pub is_confirmed: bool,
     /// When to stop waiting for that.
     pub resume_at: Option<Duration>,
-    /// Until then: the forecast that the last active copy left in the record, and those that it has had since.
-    pub forecasts: Vec<Digest>,
     /// Whether the other copy may have had switches of which this one knows nothing.
     pub may_lack_switches: bool,
     /// Whether the registry may have lost those, too.
@@ -57,14 +52,10 @@ impl State {
     /// Whether it can't do its work, for a cause that the other machine need not share.
     pub fn is_unfit(&self) -> bool {
         let mut failures = self.desk.failures.iter().chain([&self.saving.failure]);
-        let is_lost = |name: &String| {
-            let content = self.revision.arrivals.get(name).map(|it| it.content);
-            absence(name) == Absence::Mistaken && !matches!(content, Some(Content::File(_)))
-        };
         failures.any(Option::is_some)
             || self.has_missed_input()
             || self.role.withholds
-            || self.revision.refused.keys().any(is_lost)
+            || self.revision.refused.contains_key("folder")
     }
 
     /// Whether only the active copy changes the record.
@@ -102,8 +93,6 @@ impl State {
             (self.role.is_confirmed, self.role.resume_at) = (false, None);
             (self.heard, self.failed) = (None, None);
             self.unused.clear();
-            self.dating.stand_by();
-            self.begin_forecasts();
             self.steering.let_go(self.now.steady);
             self.note(Entry::Foreign(true));
             self.change();
@@ -122,14 +111,8 @@ impl State {
         if self.role.was_mirrored {
             // The other may have run on after it last shipped its record.
             self.role.may_lack_switches = true;
-            self.begin_forecasts();
         }
-        self.replay_backlog();
         self.take_inputs(self.revision.clone(), true);
-    }
-
-    pub(super) fn begin_forecasts(&mut self) {
-        self.role.forecasts = Vec::from_iter(self.record.recall.forecast());
     }
 
     /// Goes on as the last process would have, had it been cut off.
@@ -154,22 +137,6 @@ impl State {
                 reported: Some((u64::MAX, Timestamp::MIN)),
                 ..heard.0.clone()
             });
-        }
-    }
-
-    /// A file that the last active copy refused stays so, until it is delivered again.
-    pub(super) fn review_refusals(&mut self, before: Option<&Revision>) {
-        let mut refusals = self.record.refusals.clone();
-        refusals.retain(|name, (_, stood)| {
-            let file = self.revision.files.get(name);
-            let was_mended = |it: &Revision| {
-                it.files.get(name) != file
-                    || it.refused.contains_key(name) && !self.revision.refused.contains_key(name)
-            };
-            !before.is_some_and(was_mended) && file.map(|it| Digest::of(&it.bytes)) == *stood
-        });
-        if refusals != self.record.refusals {
-            self.note(Entry::Refusals(refusals));
         }
     }
 }

@@ -10,36 +10,46 @@ use jiff::Timestamp;
 
 use super::State;
 use super::booking::may_be_clipped;
-use super::losses::LOST;
 use crate::agent::Setting;
-use crate::station::clock::TOLERANCE;
-use crate::station::inputs::charge::{Charges, LONGEST_PROJECTION, in_future};
+use crate::station::clock::{Sighting, TOLERANCE};
+use crate::station::inputs::charge::{
+    Charges, Delivered, LONGEST_PROJECTION, Reading, Rows, in_future,
+};
 use crate::station::inputs::{CHARGE, Inputs};
 use crate::station::record::gain::{Gain, Gains};
-use crate::station::record::{Entry, Gauges, Record, Unseen};
+use crate::station::record::{Entry, Gauges, Record, Source, Unseen};
 use crate::station::search::Case;
 
 /// A store is named once its state is unsure by this share of its range.
 const UNSURE: f64 = 0.1;
-/// How many files can wait for the time to be known.
+/// How many deliveries can wait for the time to be known.
 const MOST_UNDATED: usize = 64;
 
 pub struct Readings {
-    /// Each file that came while the time was in doubt, and when that was by the boot clock.
-    undated: Vec<(Arc<Charges>, Duration, Duration)>,
-    /// The last that the record has.
-    dated: Option<Arc<Charges>>,
+    /// What came while the time was in doubt.
+    undated: Vec<Undated>,
+    /// The last documents that the record has.
+    dated: Arc<Charges>,
+    /// By file, when a gateway last brought this process what that has.
+    pub sampled: BTreeMap<&'static str, Sighting>,
     /// The record's, after the undated ones.
     gauges: Arc<Gauges>,
     /// Each tie's revision, and when this process first heard of it.
     pub noticed: BTreeMap<String, (u64, Duration)>,
 }
 
+enum Undated {
+    Documents(Arc<Charges>),
+    /// With when they came, by the boot clock.
+    Samples(Arc<Rows>, Duration),
+}
+
 impl Readings {
     pub fn of(record: &Record) -> Self {
         Self {
             undated: Vec::new(),
-            dated: None,
+            dated: Arc::default(),
+            sampled: BTreeMap::new(),
             gauges: record.gauges.clone(),
             noticed: BTreeMap::new(),
         }
@@ -55,34 +65,45 @@ pub struct Amiss<'a> {
 }
 
 impl State {
-    /// Only its own stamp says when a file came while the area was down.
-    pub(super) fn take_charges(&mut self, inputs: &Inputs, is_at_start: bool) {
-        let sighting = inputs.sightings.get(CHARGE);
-        let waited = sighting.filter(|_| is_at_start).map(|it| it.first_age());
-        let seen = sighting.map_or(self.now.steady, |it| it.at.steady);
+    pub(super) fn take_charges(&mut self) {
+        self.gauge(Undated::Documents(self.revision.charges.clone()));
+    }
+
+    pub(super) fn gauge_samples(&mut self, rows: Arc<Rows>) {
+        self.gauge(Undated::Samples(rows, self.now.steady));
+    }
+
+    fn gauge(&mut self, new: Undated) {
         let undated = &mut self.readings.undated;
         undated.drain(..undated.len().saturating_sub(MOST_UNDATED));
-        undated.push((inputs.charges.clone(), seen, waited.unwrap_or_default()));
+        undated.push(new);
         self.date_readings();
     }
 
-    /// A row's date is judged by when its file came. That is recorded only once the time is sure.
+    /// A row's date is judged by when it came. That is recorded only once the time is sure.
     pub(super) fn date_readings(&mut self) {
         if self.readings.undated.is_empty() || self.is_mirror() || !self.horizon.clock.is_set() {
             return;
         }
-        let (mut gauges, now) = (
-            Gauges::clone(&self.record.gauges),
-            self.horizon.clock.latest(self.now),
-        );
+        let mut gauges = Gauges::clone(&self.record.gauges);
+        let now = self.horizon.clock.latest(self.now);
+        let then = |steady| now - self.now.steady.saturating_sub(steady);
         let mut last = self.readings.dated.clone();
-        for (charges, seen, waited) in &self.readings.undated {
-            gauges.take(
-                charges,
-                last.replace(charges.clone()).as_deref(),
-                now - self.now.steady.saturating_sub(*seen) - *waited,
-                now,
-            );
+        for undated in &self.readings.undated {
+            let charges = match undated {
+                Undated::Documents(charges) => charges,
+                Undated::Samples(rows, came) => {
+                    gauges.tidy(&last, now);
+                    gauges.take(rows, Source::Gateway, then(*came));
+                    continue;
+                }
+            };
+            gauges.tidy(charges, now);
+            for Delivered { id, sighting, rows } in charges.beyond(&last) {
+                let came = gauges.date(id, then(sighting.at.steady) - sighting.first_age());
+                gauges.take(rows, id.name.revision.into(), came);
+            }
+            last = charges.clone();
         }
         self.readings.gauges = gauges.into();
         self.change();
@@ -95,19 +116,49 @@ impl State {
         }
     }
 
-    /// Whether a store has a reading that may still be carried forward.
-    pub(super) fn has_usable_reading(&self, id: &str) -> bool {
-        let both = [&self.readings.gauges, &self.record.gauges];
-        let mut newest = both.into_iter().filter_map(|it| it.newest(id));
-        newest.any(|it| self.time().duration_since(it.0) <= LONGEST_PROJECTION + PERIOD)
+    /// A store's latest reading, or why its last row is unusable. `None` if it has no row.
+    fn live_row(&self, id: &str) -> Option<Reading> {
+        let gauges = &self.readings.gauges;
+        let filed = self.revision.charges.last_row(id);
+        let filed = filed.map(|(it, row)| (row, gauges.came(&it.id).unwrap_or(self.time())));
+        let sampled = self.record.samples.charges.get(id).map(|it| (&it.0, it.1));
+        // Whichever came last says whether the gauge is sound.
+        let (row, came) = filed.into_iter().chain(sampled).max_by_key(|it| it.1)?;
+        Some(row.clone().and_then(|it| gauges.judge(id, it, came)))
+    }
+
+    /// The same for a trial, whose time is its cycle's.
+    fn trial_row(&self, id: &str, start: Timestamp) -> Option<Reading> {
+        // A day is verified again until the next has begun, so a reading may be from its second period.
+        let judge = |row: &Reading| match row {
+            Ok(row) if row.0 > start + PERIOD * 2 => Err(in_future(row.0)),
+            row => row.clone(),
+        };
+        let charges = &self.revision.charges;
+        let filed = charges.last_row(id).map(|(_, last)| {
+            let (revision, latest) = charges.latest(id).unzip();
+            (
+                judge(last).and_then(|it| judge(&Ok(latest.unwrap_or(it)))),
+                revision,
+            )
+        });
+        let sampled = self.record.samples.charges.get(id).map(|it| judge(&it.0));
+        match (filed, sampled) {
+            (Some((Ok(row), Some(revision))), Some(Ok(sample)))
+                if (row.0, revision.into()) > (sample.0, Source::Gateway) =>
+            {
+                Some(Ok(row))
+            }
+            (filed, sampled) => sampled.or(filed.map(|it| it.0)),
+        }
     }
 
     /// Gives `conditions` each store's state and spread at their start.
     ///
     /// A charger that is never read is as far from its plan as this area has told it to go.
     pub(super) fn charge<'a>(
-        &self,
-        inputs: &'a Inputs,
+        &'a self,
+        inputs: &Inputs,
         setting: &Setting,
         conditions: &mut Conditions,
         last: Option<&Case>,
@@ -126,19 +177,15 @@ impl State {
             ]
         });
         let mut amiss = Amiss::default();
-        for (store, row) in inputs.charges.rows() {
+        for store in self.revision.charges.stores.iter() {
             let id = &store.id;
-            let is_in_doubt = self.record.doubts.stores.contains(id);
-            let reading = match (row.filter(|_| is_fresh), gauges) {
-                (None, _) if is_in_doubt => Err(format!("a {CHARGE} {LOST}")),
-                (None, gauges) => (gauges.filter(|_| is_fresh && self.has_charge_point(id)))
-                    .and_then(|it| it.newest(id))
-                    .ok_or_else(|| format!("{CHARGE} has no recent reading for it")),
-                (Some(Ok(row)), Some(gauges)) => gauges.judge(id, *row),
-                // A day is verified again until the next has begun, so a reading may be from its second period.
-                (Some(Ok(row)), None) if row.0 > start + PERIOD * 2 => Err(in_future(row.0)),
-                (Some(row), _) => row.clone(),
+            let row = match gauges {
+                Some(_) => self.live_row(id),
+                None => self.trial_row(id, start),
             };
+            let reading = row.clone().or_else(|| gauges?.newest(id).map(Ok));
+            let reading = (reading.filter(|_| is_fresh))
+                .unwrap_or_else(|| Err(format!("{CHARGE} has no recent reading for it")));
             let by_ties = [0, 1].map(|it| by_ties.as_ref()?[it].get(id).copied());
             let carry =
                 |time, mwh| self.carry_forward(store, (time, mwh), setting.is_live, by_ties, start);
@@ -147,7 +194,6 @@ impl State {
             // One bad row undoes no promise that counted on that battery.
             let is_promised = || is_ordered && last.is_none_or(|it| !it.idle.contains(id));
             if let Err(cause) = state.clone()
-                && !is_in_doubt
                 && (is_charger || is_promised())
             {
                 let is_counted =
@@ -158,7 +204,7 @@ impl State {
                 {
                     Some(Ok(last)) => {
                         let remark = format!("keeps its last good reading: {cause}");
-                        amiss.remarks.extend(row.map(|_| (store, remark)));
+                        amiss.remarks.extend(row.as_ref().map(|_| (store, remark)));
                         state = Ok(last);
                     }
                     None if is_counted => state = carry(None, store.energy),

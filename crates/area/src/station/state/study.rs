@@ -1,5 +1,7 @@
 //! From the inputs in force to the day that is certified or verified.
 
+use std::time::Duration;
+
 use grid::{Conditions, PERIOD};
 
 use super::State;
@@ -18,13 +20,13 @@ type Remarked = (Case, Option<String>);
 impl State {
     /// The day to certify. Here and below, it gives `like` again if nothing has changed.
     pub fn study(&self, setting: &Setting, like: Option<&Case>) -> Result<Remarked, String> {
-        let inputs = self.trusted(setting)?;
+        self.trusted(setting)?;
         self.check_age(METER).and(self.check_age(CHARGE))?;
-        if inputs.meter.is_empty() {
+        if self.revision.meter.1.is_empty() && self.record.samples.meter.is_none() {
             return Err(format!("{METER} has no reading"));
         }
         let (case, remarks) = self.open_case(setting, like)?;
-        if let (Some(id), None) = (case.idle.first(), inputs.charges.file) {
+        if let (Some(id), None) = (case.idle.first(), self.age(CHARGE)) {
             return Err(format!("{CHARGE} has no reading for battery {id}"));
         }
         Ok((case, remarks))
@@ -85,7 +87,7 @@ impl State {
             .find(|it| !AGEING.contains(&&**it.0));
         if let Some(cause) = (self.role.standby.as_ref())
             .or(refused.map(|it| it.1))
-            .or(self.dating.missed.values().next())
+            .or(self.missed().values().next())
             .or(self.record.refusals.values().next().map(|it| &it.0))
             .or(self.unused.get(super::pins::MOVED))
         {
@@ -116,7 +118,8 @@ impl State {
             .iter()
             .filter(|it| !case.off.contains(&it.0.id));
         let others = others.map(|(store, remark)| format!("{} {} {remark}", store.kind, store.id));
-        let mut remarks = Vec::from_iter(idle.chain(others).chain(inputs.charges.remarks.clone()));
+        let of_rows = self.revision.charges.remarks().cloned();
+        let mut remarks = Vec::from_iter(idle.chain(others).chain(of_rows));
         if remarks.len() > MOST_NAMED {
             let more = remarks.drain(MOST_NAMED..).len();
             remarks.push(format!("and {more} more"));
@@ -179,19 +182,20 @@ impl State {
         ))
     }
 
-    /// A file that isn't there has no age.
+    /// A file that isn't there has none.
+    fn age(&self, name: &str) -> Option<Duration> {
+        let sighting = self.revision.sightings.get(name);
+        let own = sighting.map(|it| self.horizon.clock.age(it, self.now));
+        own.into_iter().chain(self.age_of_samples(name)).min()
+    }
+
     pub(super) fn check_age(&self, name: &str) -> Result<(), String> {
         let limit_s = match name {
             FORECAST => self.config.max_age.forecast_s,
             METER => self.config.max_age.meter_s,
             _ => self.config.max_age.charge_s,
         };
-        let sighting = self
-            .revision
-            .value
-            .iter()
-            .find_map(|it| it.sightings.get(name));
-        match sighting.map(|it| self.horizon.clock.age(it, self.now)) {
+        match self.age(name) {
             Some(age) if age.as_secs_f64() > limit_s as f64 => {
                 Err(format!("{name} is older than its limit of {limit_s} s"))
             }

@@ -1,22 +1,19 @@
 //! Passes the switches in `ties.csv`, and those that points show, on to the registry.
 //!
-//! A switch is an event, so it waits in the record, whatever file comes after it. The registry
-//! knows a report that it has had before, so the file does no harm where it can't be moved.
-//! Elsewhere it is renamed and still watched, so a writer that has it open loses nothing.
+//! A switch is an event, so it waits in the record, whatever comes after it. Each tie's standing row is
+//! repeated at every start, since the registry knows a report that it has had before.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
 
+use documents::Revision;
 use jiff::Timestamp;
 use protocol::Error;
 
 use super::{Job, State};
 use crate::agent::Setting;
-use crate::station::inputs::{Inputs, Switch, TIE_SWITCHES};
+use crate::station::inputs::{Switch, TIE_SWITCHES};
 use crate::station::record::{Entry, Record};
 
-/// How long the file is left for a writer that adds a row at a time.
-const LEFT_FOR: Duration = Duration::from_secs(2);
 /// How many of one tie's switches can wait. The last ones say who feeds it.
 const MOST_WAITING: usize = 8;
 
@@ -24,19 +21,9 @@ const MOST_WAITING: usize = 8;
 pub struct Switching {
     /// By tie, the last that joined the queue. A row that repeats it is no new switch.
     last: BTreeMap<String, (Timestamp, String)>,
-    /// What the file and its renamed copy said last.
-    rows: Vec<Switch>,
-    /// By tie, the last row of any file.
-    filed: BTreeMap<String, Switch>,
-    /// By tie, the last row that was delivered to this process.
-    delivered: BTreeMap<String, Switch>,
-    /// Whether the last such file had all those ties, even one that had not switched again.
-    is_repeated: bool,
-    /// The stamp of `ties.csv`, and when it may be renamed, unless it has been.
-    file: Option<(SystemTime, Option<Duration>)>,
+    /// By tie, the revision of the row that stands. `None` until it has seen the inputs.
+    standing: Option<BTreeMap<String, Revision>>,
     sending: Option<Switch>,
-    /// Receipts that the files may lack, since the folder may be read-only.
-    kept: Vec<Switch>,
     /// By tie, why its first was not taken, and whether it waits for the next tick.
     refused: BTreeMap<String, (String, bool)>,
     /// A view of the ties from before this revision lacks one that was.
@@ -52,33 +39,12 @@ impl Switching {
         }
     }
 
-    pub fn recall(&mut self, mut kept: Vec<Switch>) {
-        kept.iter_mut().for_each(|it| it.is_receipt = true);
-        self.kept = kept;
-    }
-
     /// Starts again from another record. A switch may still be on its way.
     pub fn resume(&mut self, record: &Record) {
         *self = Self {
             sending: self.sending.take(),
-            kept: std::mem::take(&mut self.kept),
             ..Self::of(record)
         };
-    }
-
-    pub fn note_delivery(&mut self, inputs: &Inputs) {
-        let rows = &inputs.switches;
-        let has_old = rows
-            .iter()
-            .any(|it| self.delivered.get(&it.tie) == Some(it));
-        (self.delivered).extend(rows.iter().map(|it| (it.tie.clone(), it.clone())));
-        self.is_repeated = (has_old || rows.is_empty()) && rows.len() == self.delivered.len();
-    }
-
-    /// Whether a file with no row for a tie leaves open that it has switched. A sender that repeats
-    /// its rows has none for a tie that never has.
-    pub fn may_leave_out(&self, tie: &str) -> bool {
-        !self.is_repeated || self.delivered.contains_key(tie)
     }
 
     pub fn refusal(&self) -> Option<String> {
@@ -114,35 +80,38 @@ impl Switch {
 }
 
 impl State {
-    pub(super) fn take_switches(&mut self, inputs: &Inputs) {
-        let own = &mut self.switching;
-        let stamp = self.revision.files.get(TIE_SWITCHES).map(|it| it.delivered);
-        if stamp != own.file.map(|it| it.0) {
-            own.file = stamp.map(|it| (it, Some(self.now.steady + LEFT_FOR)));
+    /// A row below the revision that stands is never reported, since it would dispute its tie.
+    pub(super) fn take_switches(&mut self) {
+        let (rows, mut news) = (&self.revision.switches, Vec::new());
+        let is_repeated = self.switching.standing.is_none();
+        let standing = self.switching.standing.get_or_insert_default();
+        for (revision, switch) in rows {
+            if standing.get(&switch.tie).is_none_or(|it| it < revision) {
+                standing.insert(switch.tie.clone(), *revision);
+                news.retain(|it: &Switch| !is_repeated || it.tie != switch.tie);
+                news.push(Switch {
+                    is_receipt: is_repeated,
+                    ..switch.clone()
+                });
+            }
         }
-        let is_lacking = |kept: &Switch| {
-            let is_later = |it: &Switch| it.tie == kept.tie && it.at >= kept.at;
-            self.config.ties.iter().any(|it| it.tie == kept.tie)
-                && !inputs.receipts.iter().any(is_later)
-        };
-        own.kept.retain(is_lacking);
-        let kept = own.kept.clone();
-        let receipts = inputs.receipts.iter().chain(&kept);
-        let rows = receipts.chain(&inputs.switches).cloned();
-        let before = std::mem::replace(&mut own.rows, rows.clone().collect());
-        own.filed
-            .extend(rows.clone().map(|it| (it.tie.clone(), it)));
-        let is_replaced =
-            |it: &Switch| it.is_receipt && inputs.switches.iter().any(|new| new.tie == it.tie);
-        self.queue_switches(rows.filter(|it| !before.contains(it) && !is_replaced(it)));
+        self.queue_switches(news);
+    }
+
+    /// Those that 0.5.0 was given as a standby join the queue of the record that it takes over.
+    pub(super) fn queue_own_switches(&mut self) {
+        let (mut queue, own) = (self.record.switches.clone(), &self.record.own_switches);
+        if !own.is_empty() {
+            queue.extend((own.iter().filter(|it| !self.record.switches.contains(it))).cloned());
+            self.note(Entry::Switches(queue));
+            self.note(Entry::OwnSwitches(Vec::new()));
+        }
     }
 
     /// A registry that has been restored may have lost them.
     pub(super) fn repeat_switches(&mut self) {
         self.switching.resume(&self.record);
-        if let Ok(inputs) = self.revision.value.clone() {
-            self.take_switches(&inputs);
-        }
+        self.take_switches();
         self.change();
     }
 
@@ -180,19 +149,7 @@ impl State {
         if let Some(switch) = next.filter(|_| own.sending.is_none()).cloned() {
             own.sending = Some(switch.clone());
             let may_be_old = switch.is_receipt || self.role.is_paired && !self.role.is_confirmed;
-            return self.order(Job::Switch(Sending { switch, may_be_old }));
-        }
-        let is_whole = self.revision.value.iter().any(|it| !it.switches.is_empty())
-            && !self.revision.refused.contains_key(TIE_SWITCHES);
-        if let Some((_, due)) = own.file.as_mut().filter(|_| is_whole && queue.is_empty())
-            && due.take_if(|it| self.now.steady >= *it).is_some()
-        {
-            let is_in_file = |tie| own.rows.iter().any(|it| !it.is_receipt && it.tie == tie);
-            let others = own.filed.values().filter(|it| !is_in_file(&*it.tie));
-            let others = others.cloned().collect();
-            let all = Vec::from_iter(own.filed.values().cloned());
-            own.recall(all.clone());
-            self.order(Job::Receipt { others, all });
+            self.order(Job::Switch(Sending { switch, may_be_old }));
         }
     }
 
@@ -205,13 +162,7 @@ impl State {
         };
         queue.remove(place);
         // The plant has since reported another, or the tie is gone.
-        let in_file = self
-            .revision
-            .value
-            .as_ref()
-            .map_or(&[][..], |it| &it.switches);
-        let mut later = queue.iter().filter(|it| !it.is_receipt).chain(in_file);
-        let is_void = !in_file.contains(&switch) && later.any(|it| it.tie == switch.tie)
+        let is_void = queue.iter().any(|it| it.tie == switch.tie)
             || self.config.ties.iter().all(|it| it.tie != switch.tie);
         match outcome {
             Ok(revision) => own.revision = revision,
@@ -249,7 +200,6 @@ impl State {
     /// Whether `setting` has the feeders that the plant has, and the points leave nothing in doubt.
     pub(super) fn check_switches(&self, setting: &Setting) -> Result<(), String> {
         self.check_points()?;
-        self.check_lost_switches(setting)?;
         if self.awaits_switch(setting) {
             return Err(format!("the switches in {TIE_SWITCHES} are not yet saved"));
         }

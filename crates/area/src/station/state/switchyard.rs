@@ -8,10 +8,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use grid::{Elements, Identity, Reference};
-use inbox::Snapshot;
 
 use super::State;
-use crate::station::inputs::{Inputs, OUTAGES, Revision, SWITCHING};
+use crate::station::inputs::{Current, InForce, Inputs, OUTAGES, SWITCHING};
 use crate::station::record::Entry;
 use crate::station::telecontrol::{
     LastMove, Point, PointId, PointKind, Points, Receipt, Row, Switchgear,
@@ -26,7 +25,7 @@ const VOUCHED_FOR: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Switchyard {
     /// The revision in force, as the files alone make it.
-    files: Option<Revision>,
+    files: Option<Current>,
     /// When its rows last changed, and when this copy last compared them with the points.
     changed_at: Duration,
     compared_at: Option<Duration>,
@@ -37,8 +36,6 @@ pub struct Switchyard {
     outcome: Outcome,
     /// By gateway: when it last spoke, and the points that it believed.
     heard: BTreeMap<String, (Duration, BTreeSet<PointId>)>,
-    /// By gateway, the stores whose charge it reads.
-    stores: BTreeMap<String, BTreeSet<String>>,
     /// How many entries the record had once it had the last move.
     noted: u64,
     /// A move that the last process on this machine knew of, and that the record lacked at the start.
@@ -75,15 +72,6 @@ impl State {
         let believed = told.points.iter().filter(|it| it.is_believed);
         let believed = believed.map(|it| it.id.clone()).collect();
         (self.switchyard.heard).insert(told.gateway.clone(), (self.now.steady, believed));
-        let stores = BTreeSet::from_iter(told.stores.iter().cloned());
-        let known = self
-            .switchyard
-            .stores
-            .entry(told.gateway.clone())
-            .or_default();
-        if std::mem::replace(known, stores) != *known {
-            self.change();
-        }
         let mut points = Points::clone(&self.record.points);
         let moved = points.take(told, self.time());
         let is_up_to_date = match self.missed_move() {
@@ -94,11 +82,7 @@ impl State {
         let are_others = self.record.points.read() != points.read()
             || self.record.points.count_unused() != points.count_unused();
         if is_up_to_date || are_others && self.missed_move().is_none() {
-            points.note_move(
-                self.record.writer,
-                self.time(),
-                self.dating.witnessed.points,
-            );
+            points.note_move(self.record.writer, self.time(), self.witness.note.points);
         }
         if let Some(inputs) = self.filed() {
             for (id, point) in &mut points.states {
@@ -161,7 +145,7 @@ impl State {
     }
 
     /// The revision that these files make with the points.
-    pub(super) fn lay_points(&mut self, files: Revision) -> Revision {
+    pub(super) fn lay_points(&mut self, files: Current) -> Current {
         match self.switchyard.files.clone() {
             Some(_) if Arc::ptr_eq(&files, &self.revision) => return self.overlaid(),
             Some(before) if !self.is_mirror() => {
@@ -207,7 +191,7 @@ impl State {
             self.date_rows();
         }
         let (yard, now) = (&mut self.switchyard, self.now.steady);
-        let witnessed = &mut self.dating.witnessed.points;
+        let witnessed = &mut self.witness.note.points;
         *witnessed = self.record.points.last_move.max(*witnessed);
         *witnessed = (yard.forgotten.and_then(|it| it.after(*witnessed))).or(*witnessed);
         yard.heard.retain(|_, it| now < it.0 + VOUCHED_FOR);
@@ -247,17 +231,17 @@ impl State {
 
     pub fn recall_move(&mut self, last: Option<LastMove>) {
         self.switchyard.forgotten = last.and_then(|it| it.after(self.record.points.last_move));
-        let witnessed = &mut self.dating.witnessed.points;
+        let witnessed = &mut self.witness.note.points;
         *witnessed = self.switchyard.forgotten.max(*witnessed);
     }
 
     pub fn witnessed_move(&self) -> Option<LastMove> {
-        self.dating.witnessed.points
+        self.witness.note.points
     }
 
     /// The registry's last move of a point, if the record lacks that.
     fn missed_move(&self) -> Option<LastMove> {
-        let last = self.dating.witnessed.points?;
+        let last = self.witness.note.points?;
         let points = &self.record.points;
         (Some(last) > points.last_move && (last.count + points.read().len() > 0)).then_some(last)
     }
@@ -289,11 +273,6 @@ impl State {
         self.switchyard.outcome.in_force.clone()
     }
 
-    /// A `charge.csv` that leaves such a store out says nothing of it.
-    pub(super) fn has_charge_point(&self, store: &str) -> bool {
-        self.switchyard.stores.values().any(|it| it.contains(store))
-    }
-
     pub(super) fn hears_gateway(&self, name: &str) -> bool {
         self.switchyard.heard.contains_key(name)
     }
@@ -312,7 +291,7 @@ impl State {
         self.switchyard.files.as_ref()?.value.as_deref().ok()
     }
 
-    fn overlaid(&mut self) -> Revision {
+    fn overlaid(&mut self) -> Current {
         let files = self.switchyard.files.clone().expect("a start brings one");
         let Ok(inputs) = &files.value else {
             self.switchyard.outcome = Outcome::default();
@@ -325,9 +304,9 @@ impl State {
         }
         let mut inputs = Inputs::clone(inputs);
         (inputs.branches, inputs.outages) = (outcome.branches.clone(), outcome.outages.clone());
-        Arc::new(Snapshot {
+        Arc::new(InForce {
             value: Ok(inputs.into()),
-            ..Snapshot::clone(&files)
+            ..InForce::clone(&files)
         })
     }
 

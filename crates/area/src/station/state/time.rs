@@ -47,10 +47,13 @@ impl State {
         self.time() - self.now.steady.saturating_sub(steady)
     }
 
-    /// Whether it knows the cycle and the time, or has waited for the time as long as it will.
+    /// Whether it knows its inputs, the cycle and the time, or has waited for the time as long as it will.
     pub fn is_ready(&self) -> bool {
         let is_paused = self.timing.pause.is_some_and(|it| self.now.steady < it);
-        self.heard.is_some() && self.horizon.clock.is_set() && !is_paused
+        self.heard.is_some()
+            && self.horizon.clock.is_set()
+            && !is_paused
+            && !self.revision.awaits_verdicts
     }
 
     pub(super) fn watch_clock(&mut self) {
@@ -82,7 +85,6 @@ impl State {
             return;
         };
         self.timing.pause = None;
-        self.dating.take_time(answers, self.now);
         let dated = self.timing.dated_since.take();
         let missed = self.missed_since();
         if was_set && shift.abs() > WRONG && self.is_booking() {

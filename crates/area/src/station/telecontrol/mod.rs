@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use inbox::Inbox;
 use protocol::pair::{Link, Listener};
 use summary::Digest;
 use tokio::sync::Mutex;
@@ -23,7 +22,7 @@ pub(super) use points::{LastMove, Point, Points};
 pub(super) use row::Row;
 
 use super::state::Event;
-use super::{Reader, Station, lock};
+use super::{Station, lock};
 use crate::status::UNSAFE_BAND;
 
 /// How long a look waits for news. Each answer shows that the area still keeps its outputs true.
@@ -31,18 +30,16 @@ const HOLD: Duration = Duration::from_millis(500);
 
 pub(crate) struct Counter {
     station: Arc<Station>,
-    inbox: Arc<Inbox<Reader>>,
     /// One look and one delivery at a time, so a stuck disk holds two threads.
     turns: [Arc<Mutex<()>>; 2],
     memento: Option<Memento>,
 }
 
 impl Counter {
-    pub fn new(station: Arc<Station>, inbox: Arc<Inbox<Reader>>) -> Self {
+    pub fn new(station: Arc<Station>) -> Self {
         Self {
             memento: Memento::open(&station),
             station,
-            inbox,
             turns: Default::default(),
         }
     }
@@ -90,17 +87,17 @@ impl Counter {
     }
 
     async fn take(&self, readings: Readings) -> Receipt {
-        let (inbox, turn) = (self.inbox.clone(), self.turns[1].clone().lock_owned());
+        let turn = self.turns[1].clone().lock_owned();
         match readings {
             Readings::Switchgear(told) => self.take_switchgear(told.into()).await,
             Readings::Meter(rows) => {
                 let turn = turn.await;
-                let take = move |it: &Station| (it.take_meter(&inbox, rows), turn).0;
+                let take = move |it: &Station| (it.take_meter(rows), turn).0;
                 self.station.blocking(take).await
             }
             Readings::Charges(rows) => {
                 let turn = turn.await;
-                let take = move |it: &Station| (it.take_charges(&inbox, &rows), turn).0;
+                let take = move |it: &Station| (it.take_charges(&rows), turn).0;
                 self.station.blocking(take).await
             }
         }

@@ -1,0 +1,71 @@
+//! `meter.csv`. For each date the highest revision with such a row stands, which the meter's log sees to.
+//!
+//! The fallback needs only the latest of those rows, and so only one document.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use documents::{Document, Id, Revision};
+
+use super::docket::{Docket, Verdict, revision};
+use super::{Inputs, METER, keyed};
+use crate::agent::MeterRows;
+
+pub const COLUMNS: [&str; 3] = ["time", "p_mw", "q_mvar"];
+
+/// It needs no other file, so the meter counts even while they are bad.
+pub fn parse(bytes: &[u8]) -> grid::Result<MeterRows> {
+    keyed((METER, bytes), &COLUMNS, |row| {
+        let exchange = [row.number("p_mw")?, row.number("q_mvar")?];
+        Ok((row.time("time")?, exchange))
+    })
+}
+
+/// The accepted documents.
+#[derive(Clone, Default)]
+pub struct Meter {
+    pub rows: BTreeMap<Id, Arc<MeterRows>>,
+}
+
+impl Meter {
+    /// `is_replaced` says whether higher revisions have had all of those dates.
+    pub fn update(
+        &mut self,
+        docket: &mut Docket,
+        inputs: Option<&Inputs>,
+        is_replaced: &dyn Fn(Revision, &MeterRows) -> bool,
+    ) {
+        let mut known = std::mem::take(&mut self.rows);
+        for document in docket.accepted(METER) {
+            let read = || parse(&document.bytes).unwrap_or_default().into();
+            let rows = known.remove(&document.id).unwrap_or_else(read);
+            self.rows.insert(document.id.clone(), rows);
+        }
+        for document in docket.unjudged(METER) {
+            let admit = |rows| match revision(document) {
+                // An area may start before its meter does. The rows are judged again before one is declared.
+                Revision::FIRST if docket.arrivals.known.cycle.is_none() => Ok(rows),
+                _ => docket.arrivals.admit_meter(&rows, inputs).map(|()| rows),
+            };
+            let rows = parse(&document.bytes).map_err(|it| it.to_string());
+            let verdict = match rows.and_then(admit) {
+                Err(cause) => Verdict::Refused(cause),
+                Ok(rows) if !rows.is_empty() && is_replaced(revision(document), &rows) => {
+                    Verdict::Replaced
+                }
+                Ok(rows) => {
+                    self.rows.insert(document.id.clone(), rows.into());
+                    Verdict::Accepted
+                }
+            };
+            docket.rule(document, verdict);
+        }
+    }
+
+    /// The one with the latest reading that is not in the future.
+    pub fn latest<'a>(&self, docket: &Docket<'a>, inputs: Option<&Inputs>) -> Option<&'a Document> {
+        let date = |it: &&Document| docket.arrivals.last_date(self.rows.get(&it.id)?, inputs);
+        let read = docket.of(METER).filter(|it| self.rows.contains_key(&it.id));
+        read.max_by_key(date)
+    }
+}

@@ -1,0 +1,200 @@
+//! Judges the files of which the highest revision stands whole. They must be valid together.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use documents::{Document, Files, Snapshot};
+use grid::AreaFiles;
+
+use super::docket::{Docket, Verdict, revision};
+use super::model::Reader;
+use super::{FIXED_NAMES, FORECAST, Inputs, is_noted};
+
+/// One document of each file.
+type Choice<'a> = BTreeMap<&'a str, &'a Document>;
+
+#[derive(Clone)]
+pub struct Whole {
+    pub set: Snapshot<Inputs>,
+    /// The accepted documents that `set` was made from.
+    accepted: Option<Files>,
+    /// As [`Reader::misfit`].
+    misfit: Option<Arc<Inputs>>,
+    /// The settings that were seen last, and the network that they name.
+    named: Option<(Arc<[u8]>, Option<String>)>,
+}
+
+impl Default for Whole {
+    fn default() -> Self {
+        Self {
+            set: Snapshot::of(Files::new(), Err("it has no inputs".into())),
+            accepted: None,
+            misfit: None,
+            named: None,
+        }
+    }
+}
+
+fn highest<'a>(docket: &Docket<'a>) -> Choice<'a> {
+    let files = docket.by_file.keys().filter(|it| is_noted(it));
+    (files.filter_map(|file| Some((*file, docket.highest(file)?)))).collect()
+}
+
+impl Whole {
+    /// The chosen documents that their own settings make inputs of.
+    fn files(&mut self, chosen: &Choice) -> Files {
+        let settings = chosen.get(AreaFiles::SETTINGS).map(|it| &it.bytes);
+        if settings != self.named.as_ref().map(|it| &it.0) {
+            self.named = settings.map(|it| (it.clone(), AreaFiles::network_file(it).ok()));
+        }
+        let network = self.named.as_ref().and_then(|it| it.1.as_deref());
+        let read =
+            (chosen.iter()).filter(|it| FIXED_NAMES.contains(it.0) || Some(*it.0) == network);
+        read.map(|it| (it.0.to_string(), it.1.to_file())).collect()
+    }
+
+    /// Puts the accepted documents in force, whichever copy judged them. Returns whether that is news.
+    pub fn follow(&mut self, docket: &Docket, reader: Reader) -> bool {
+        let files = self.files(&highest(docket));
+        if self.accepted.as_ref() == Some(&files) {
+            return false;
+        }
+        let value = documents::parse(&reader, &files, self.set.in_force());
+        let untied = || {
+            documents::parse(
+                &Reader {
+                    ties: &[],
+                    ..reader
+                },
+                &files,
+                None,
+            )
+            .ok()
+        };
+        self.misfit = value.is_err().then(untied).flatten().map(Arc::new);
+        self.set = Snapshot::of(files.clone(), value.map(Arc::new));
+        self.accepted = Some(files);
+        true
+    }
+
+    /// Judges the open documents, each file's in order of revision. `taken` sees each set that comes into force.
+    pub fn judge(
+        &mut self,
+        docket: &mut Docket,
+        reader: Reader,
+        taken: &mut dyn FnMut(&Self, &Docket),
+    ) {
+        let is_due = |file: &&str| is_noted(file) && !docket.unjudged(file).is_empty();
+        if !docket.by_file.keys().any(is_due) {
+            return;
+        }
+        let mut round =
+            |own: &mut Self, docket: &mut Docket, offer: &dyn Fn(usize) -> Option<usize>| {
+                if own.offer(docket, reader, offer) {
+                    taken(own, docket);
+                }
+            };
+        if self.set.value.is_err() {
+            round(self, docket, &|_| Some(0));
+        }
+        if self.set.value.is_err() {
+            round(self, docket, &|length| Some(length - 1));
+        }
+        // Nothing orders two files' revisions, but their last ones are meant for each other.
+        let most = |docket: &Docket| queues(docket).values().map(Vec::len).max().unwrap_or(0);
+        let has_model = self.set.value.is_ok();
+        for behind in (0..most(docket)).rev().filter(|_| has_model) {
+            round(self, docket, &|length| length.checked_sub(behind + 1));
+        }
+        // Unless a last one is bad, and the one before it fits another file's.
+        for behind in (1..most(docket)).filter(|_| has_model) {
+            if queues(docket).len() > 1 {
+                round(self, docket, &|length| {
+                    Some(length.saturating_sub(behind + 1))
+                });
+            }
+        }
+        for file in Vec::from_iter(docket.by_file.keys().copied().filter(|it| is_noted(it))) {
+            for document in docket.open(file) {
+                let verdict = match docket.is_passed(document) {
+                    true if file == FORECAST => continue,
+                    true => Verdict::Replaced,
+                    false => match &self.set.value {
+                        Err(cause) if FIXED_NAMES.contains(&file) => {
+                            Verdict::Refused(cause.clone())
+                        }
+                        _ => Verdict::Unread,
+                    },
+                };
+                if docket
+                    .verdict(document)
+                    .is_none_or(|it| *it == Verdict::Unread)
+                {
+                    docket.rule(document, verdict);
+                }
+            }
+        }
+    }
+
+    /// Judges one document of each file together. `pick` gives its place in a queue of some length.
+    /// Returns whether any came into force.
+    fn offer(
+        &mut self,
+        docket: &mut Docket,
+        reader: Reader,
+        pick: &dyn Fn(usize) -> Option<usize>,
+    ) -> bool {
+        let picked = queues(docket).into_iter();
+        let picked = picked.filter_map(|(file, queue)| Some((file, queue[pick(queue.len())?])));
+        let mut new = Choice::from_iter(picked);
+        let mut chosen = highest(docket);
+        let before = self.files(&chosen);
+        chosen.extend(&new);
+        let mut offered = self.files(&chosen);
+        if let Ok(inputs) = &self.set.value {
+            // The old network is needed if the new settings are refused.
+            let old = chosen.get_key_value(&*inputs.network_file);
+            offered.extend(old.map(|it| (it.0.to_string(), it.1.to_file())));
+        }
+        new.retain(|file, _| offered.contains_key(*file));
+        if new.is_empty() {
+            return false;
+        }
+        let misfit = self.misfit.clone();
+        let reader = Reader {
+            misfit: misfit.as_deref(),
+            ..reader
+        };
+        let is_fresh = |file: &str| new.get(file).is_some_and(|it| docket.verdict(it).is_none());
+        let mut set = documents::accept(&reader, &offered, is_fresh, &self.set);
+        let refused = std::mem::take(&mut set.refused);
+        if let Ok(inputs) = &set.value {
+            (set.files).retain(|it, _| FIXED_NAMES.contains(&&**it) || *it == inputs.network_file);
+        }
+        for (file, document) in new {
+            let verdict = match set.value.as_ref().err().or(refused.get(file)) {
+                Some(cause) => Verdict::Refused(cause.clone()),
+                None if set.files.contains_key(file) => Verdict::Accepted,
+                None => Verdict::Unread,
+            };
+            docket.rule(document, verdict);
+        }
+        let files = self.files(&highest(docket));
+        let is_news = files != before;
+        if is_news || set.value.is_err() {
+            (self.set, self.accepted) = (set, Some(files));
+        }
+        is_news
+    }
+}
+
+/// By file, the open documents above the one that stands, in rising revision.
+fn queues<'a>(docket: &Docket<'a>) -> BTreeMap<&'a str, Vec<&'a Document>> {
+    let queue = |file: &&'a str| {
+        let (mut open, stands) = (docket.open(file), docket.highest(file).map(revision));
+        open.retain(|it| Some(revision(it)) > stands);
+        (!open.is_empty()).then_some((*file, open))
+    };
+    let files = docket.by_file.keys().filter(|it| is_noted(it));
+    files.filter_map(queue).collect()
+}
