@@ -15,7 +15,7 @@ import c104
 from harness.iec104 import START, STARTED
 
 from .cluster import Cluster
-from .formats import rows, rows_if_any, unix
+from .formats import rows, rows_if_any, rows_in, unix
 from .processes import free_port
 from .script import CLEANUP, TOP, say
 from .waiting import until
@@ -197,7 +197,7 @@ class ControlRoom(Cluster):
             point.transmit(c104.Cot.SPONTANEOUS)
 
     def batteries(self, area):
-        return [it for it in rows(TOP / area / "input/devices.csv") if it["kind"] == "battery"]
+        return [it for it in rows_in(self.held(area, "devices.csv")) if it["kind"] == "battery"]
 
     def measure_all(self, is_sent=True):
         """As the areas' files have things at first. Breakers are left as they are."""

@@ -4,7 +4,7 @@ import shutil
 import time
 import tomllib
 
-from .formats import PERIOD_S, charge_text, iso, meter_text, rows, rows_if_any, unix
+from .formats import PERIOD_S, charge_text, iso, meter_text, rows_if_any, rows_in, unix
 from .networks import drop_forecast_errors
 from .registry import Registry
 from .script import TOP
@@ -93,7 +93,7 @@ class Fleet(Registry):
         self.deliver(area, "meter.csv", meter_text(iso(at or self.now()), p_mw, 0.5))
 
     def charge(self, area, at=None):
-        stores = [it for it in rows(TOP / area / "input/devices.csv") if it["kind"] == "battery"]
+        stores = [it for it in rows_in(self.held(area, "devices.csv")) if it["kind"] == "battery"]
         if held := {it["id"]: float(it["e_mwh"]) * float(it["soc"]) for it in stores}:
             self.deliver(area, "charge.csv", charge_text(iso(at or self.now()), held))
 

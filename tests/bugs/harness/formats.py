@@ -14,8 +14,12 @@ def unix(stamp):
     return datetime.fromisoformat(stamp).timestamp()
 
 
+def rows_in(text):
+    return list(csv.DictReader(text.splitlines()))
+
+
 def rows(file):
-    return list(csv.DictReader(file.read_text().splitlines()))
+    return rows_in(file.read_text())
 
 
 def rows_if_any(file):

@@ -9,7 +9,9 @@ import signal
 import subprocess
 import time
 from contextlib import suppress
+from functools import partial
 
+from harness.documents import held
 from harness.processes import free_port
 from harness.room import Gateway, Room
 from harness.script import CLEANUP, FLEXGATE, TOP
@@ -25,12 +27,12 @@ class Pair(Room):
         CLEANUP.callback(lambda: self.halt(*self.machines))
         for it in OTHER:
             shutil.copytree(TOP / "t", TOP / it / "t")
-        for file in (TOP / "b/t/input").iterdir():
-            file.unlink()
+        shutil.rmtree(TOP / "b/t/input")
+        (TOP / "b/t/input").mkdir()
         for it in OTHER:
             self.boot(it)
             for file in "area.toml", "network.m", "devices.csv", "profiles.csv":
-                self.expect("the inputs", (TOP / it / "t/input" / file).exists)
+                self.expect("the inputs", partial(held, TOP / it / "t/input", file))
             own = f'peers = ["{self.peer(it)}"]\n{settings}'
             self.gateways[it] = Gateway(self, f"gateway-{it}", it, "t", self.scada, points, own)
             self.wait_for_summaries()

@@ -94,10 +94,12 @@ class Pair(Site):
     def folder(self, who):
         return TOP / who / "t" if who in BOTH else super().folder(who)
 
-    def deliver(self, name, file, text):
+    def deliver(self, name, file, text, revision=None):
         """`area` stands for each machine that the control system reaches."""
+        document = None
         for each in sorted(self.reached) if name == "area" else [name]:
-            super().deliver(each, file, text)
+            document = super().deliver(each, file, text, revision)
+        return document
 
     def launch(self, who, **options):
         if who not in BOTH:
@@ -144,10 +146,6 @@ class Pair(Site):
 
     def wait_followed(self, who):
         self.expect(f"{who}'s outputs", lambda: self.plant.outputs and self.plant.followed == who)
-
-    def held(self, who, file):
-        path = self.folder(who) / "input" / file
-        return path.read_text() if path.exists() else None
 
     def complaints(self, who):
         """Its alarms and refusals. That the other machine is down doesn't count."""

@@ -13,8 +13,11 @@ import urllib.error
 import urllib.request
 from contextlib import suppress
 
+from .documents import Feed, held, rename_in, takes_documents
 from .script import CLEANUP, FLEXGATE, TOP, Stuck, say
 from .waiting import until
+
+FEED = Feed()
 
 
 def flexgate(*words, check=True, patience_s=120):
@@ -131,11 +134,27 @@ class Processes:
             lambda: (it := json.loads(file.read_text()))["cycle"] == cycle and it, patience_s
         )
 
-    def deliver(self, name, file, text):
-        draft = self.folder(name) / "input" / f".{file}"
-        draft.parent.mkdir(exist_ok=True)
-        draft.write_text(text)
-        draft.rename(draft.with_name(file))
+    def deliver(self, name, file, text, revision=None):
+        """A plain file until the service first starts, and then a document. Returns the name that it got."""
+        folder, process = self.folder(name) / "input", self.running.get(name)
+        is_due = takes_documents(*process.args) if process else (folder / "kept").exists()
+        if is_due or (revision and takes_documents()):
+            return FEED.send(folder, file, text, revision)
+        self.drop_plain(name, file, text)
+        return file
+
+    def drop_plain(self, name, file, text):
+        rename_in(self.folder(name) / "input", file, text)
+
+    def ack(self, name, document, patience_s=20):
+        """The status and text of a document's answer. A 202 is returned only once the time is up."""
+        file = self.folder(name) / "input" / f"{document}.ack"
+        until(lambda: not file.read_text().startswith("202"), patience_s)
+        code, _, text = file.read_text().partition(" ") if file.exists() else ("", "", "no answer")
+        return int(code) if code else None, text.strip()
+
+    def held(self, name, file):
+        return held(self.folder(name) / "input", file)
 
     def listeners(self, name):
         """The lines of a config file that open a local API and a port for metrics."""

@@ -47,7 +47,7 @@ class Tied(Room):
 
     def take_hydro(self, area):
         self.deliver(area, "ties.csv", f"time,tie,feeder\n{iso(self.now())},hydro,{area}\n")
-        self.expect("the receipt", (TOP / area / "input/ties.saved.csv").exists)
+        self.expect("the switch", lambda: self.view(area).ties["hydro"].feeder == area)
 
     def load(self, name, has_hydro=False):
         """The most that the rows in one of `t`'s output files put on its line."""
