@@ -1,13 +1,12 @@
 //! What the drill does at the registry, through the same calls as an administrator.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::Write;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use documents::Name;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use grid::table::{Cell, Writer};
@@ -25,6 +24,7 @@ use crate::host::Host;
 use crate::plant::{Plant, Seen};
 use crate::progress::Progress;
 use crate::readiness::{Readiness, State};
+use crate::sender::{self, Draft};
 
 const ENROLMENTS_AT_ONCE: usize = 32;
 
@@ -192,9 +192,9 @@ impl Control {
 
     /// Gives an area a new file. If it runs on another machine, that one does the writing.
     pub fn give(&self, area: usize, change: &Change) -> Result<()> {
-        let write = || self.host.change(area, change);
+        let write = || self.host.change(area, change, sender::next_revision());
         match change {
-            Change::Slowness(_) => write(),
+            Change::Slowness(_) => write().map(drop),
             _ => self.readiness.give(area, write),
         }
     }
@@ -250,20 +250,22 @@ impl Control {
         Ok(())
     }
 
-    /// Writes a switch in an area's `ties.csv`, and waits until the area has passed it on.
+    /// Slowly writes a switch in a `ties.csv` of an area's, and waits until the area has passed it on.
     async fn report(&self, area: usize, tie: &str, feeder: &str, at: Timestamp) -> Result<()> {
         let layout = &self.host.layout;
         let mut table = Writer::new(Vec::new(), &["time", "tie", "feeder"])?;
         table.row([Cell::Time(at), Cell::Text(tie), Cell::Text(feeder)])?;
-        let files = layout
-            .inputs(area)
-            .into_iter()
-            .map(|it| File::create(it.join("ties.csv")));
-        let mut files: Vec<_> = files.collect::<Result<_, _>>()?;
+        let (name, inputs) = (
+            Name::new("ties.csv", sender::next_revision()),
+            layout.inputs(area),
+        );
+        let drafts = inputs.iter().map(|it| Draft::begin(it, &name));
+        let mut drafts: Vec<_> = drafts.collect::<Result<_>>()?;
         for line in table.finish()?.split_inclusive(|&byte| byte == b'\n') {
-            files.iter_mut().try_for_each(|it| it.write_all(line))?;
+            drafts.iter_mut().try_for_each(|it| it.write(line))?;
             sleep(BETWEEN_LINES).await;
         }
+        (drafts.into_iter()).try_for_each(|it| it.finish(layout.is_durable, None))?;
         let area = &layout.fleet.areas[area].id;
         let mut view = self.client.view(area).await?;
         while !view.ties[tie].has_report(area, feeder, Some(at)) {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
+use documents::{Name, Revision};
 use protocol::Span;
 use summary::Digest;
 
@@ -28,7 +29,13 @@ fn digest_of(inputs: &ledger::Inputs, name: &str) -> Option<Digest> {
 
 impl Deliveries {
     /// `None` is both. A scheduler on another machine gets it from that one.
-    pub fn give(&mut self, host: &Host, scheduler: Option<Node>, file: &Path) -> Result<()> {
+    pub fn give(
+        &mut self,
+        host: &Host,
+        scheduler: Option<Node>,
+        file: &Path,
+        revision: Revision,
+    ) -> Result<()> {
         let name = file.file_name().unwrap_or_default().to_string_lossy();
         let bytes = grid::read_file(file)?;
         let own = || grid::read_file(&host.layout.fleet.folder.join(&*name)).ok();
@@ -37,7 +44,11 @@ impl Deliveries {
         given.push(Some(Digest::of(&bytes)));
         for node in host.nodes().filter(|it| matches!(it, Node::Scheduler(_))) {
             if scheduler.is_none_or(|it| it == node) {
-                host.put(&host.layout.folder(node).join(INPUT).join(&*name), &bytes)?;
+                let (input, name) = (
+                    host.layout.folder(node).join(INPUT),
+                    Name::new(&*name, revision),
+                );
+                crate::sender::send(&input, &name, &bytes, host.layout.is_durable)?;
             }
         }
         Ok(())

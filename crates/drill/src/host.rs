@@ -8,15 +8,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use documents::{Name, Revision};
 use grid::AreaFiles;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Mutex;
 
 use crate::events::{Change, Damage, Fault, Node};
-use crate::files;
-use crate::layout::{CLOCK, CONFIG, INPUT, Layout, OUTPUTS, SLOW, STATE};
+use crate::layout::{CLOCK, CONFIG, Layout, OUTPUTS, SLOW, STATE};
 use crate::process::{CRASHES_ALLOWED, Launch, Process};
 use crate::report::Role;
+use crate::{files, sender};
 
 /// In a deployment, replicas and schedulers have machines of their own. Here hundreds of busy
 /// areas would starve their heartbeats, so areas yield to them.
@@ -147,25 +148,33 @@ impl Host {
         }
     }
 
-    /// Replaces one of an area's files, if the area is on this machine.
-    pub fn change(&self, area: usize, change: &Change) -> Result<()> {
+    /// Gives an area a new file, if the area is on this machine. Returns the document's name, if it is one.
+    pub fn change(&self, area: usize, change: &Change, revision: Revision) -> Result<Option<Name>> {
         let Some(copy) = (self.layout.copies(area)).find(|&it| self.process(it).is_some()) else {
-            return Ok(());
+            return Ok(None);
         };
-        let folder = self.layout.folder(copy);
-        let input = folder.join(INPUT);
-        let (name, bytes) = match change {
+        let (file, new) = match change {
             Change::Slowness(factor) => {
-                return self.put(&folder.join(SLOW), factor.to_string().as_bytes());
+                let (file, text) = (self.layout.folder(copy).join(SLOW), factor.to_string());
+                match self.layout.is_durable {
+                    true => files::replace_durably(&file, text)?,
+                    false => files::replace(&file, text)?,
+                }
+                return Ok(None);
             }
-            Change::Forecast(new) => (AreaFiles::PROFILES.into(), grid::read_file(new)?),
+            Change::Forecast(new) => (AreaFiles::PROFILES.into(), new),
             Change::Network(new) => {
-                let name =
-                    AreaFiles::network_file(&grid::read_file(&input.join(AreaFiles::SETTINGS))?)?;
-                (name, grid::read_file(new)?)
+                let settings = self.layout.fleet.areas[area]
+                    .folder
+                    .join(AreaFiles::SETTINGS);
+                (AreaFiles::network_file(&grid::read_file(&settings)?)?, new)
             }
         };
-        (self.layout.inputs(area).iter()).try_for_each(|it| self.put(&it.join(&name), &bytes))
+        let (name, bytes) = (Name::new(file, revision), grid::read_file(new)?);
+        for input in self.layout.inputs(area) {
+            sender::send(&input, &name, &bytes, self.layout.is_durable)?;
+        }
+        Ok(Some(name))
     }
 
     /// Runs `flexgate handover` for each of these copies, as many at once as it would move itself.
@@ -181,14 +190,6 @@ impl Host {
         };
         let nodes = futures::stream::iter(Vec::from_iter(nodes.iter().copied().map(Ok)));
         futures::TryStreamExt::try_for_each_concurrent(nodes, area::MOVED_AT_ONCE, move_one).await
-    }
-
-    /// Renames an input into place.
-    pub fn put(&self, file: &std::path::Path, bytes: &[u8]) -> Result<()> {
-        match self.layout.is_durable {
-            true => files::replace_durably(file, bytes),
-            false => files::replace(file, bytes),
-        }
     }
 
     pub fn corrupt(&self, replica: Node) -> Result<()> {

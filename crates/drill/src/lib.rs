@@ -30,6 +30,7 @@ mod readiness;
 mod replay;
 mod report;
 mod rogue;
+mod sender;
 mod slow;
 mod spread;
 mod stores;
@@ -44,6 +45,7 @@ use std::time::Duration;
 pub use drill::{drill, recheck};
 pub use report::Report;
 pub use rogue::Rogue;
+pub use sender::Sent;
 pub use spread::Spread;
 pub use up::up;
 

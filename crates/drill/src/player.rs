@@ -186,10 +186,12 @@ impl Player {
                 } = &*self.stage;
                 let scheduler = faults.resolve(target).await;
                 answer["hit"] = faults.name(scheduler).into();
-                deliveries
-                    .lock()
-                    .await
-                    .give(&faults.host, scheduler, file)?;
+                deliveries.lock().await.give(
+                    &faults.host,
+                    scheduler,
+                    file,
+                    crate::sender::next_revision(),
+                )?;
             }
             Action::Strike { target, blow } => {
                 if let Blow::Flaw(area, ..) | Blow::Rogue(area, ..) = blow {

@@ -3,16 +3,18 @@
 //! The registry can't tell alone: it hears of new input, or of a restart, only once the area has
 //! withdrawn. So each area's own status file must vouch for the version that the registry holds.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use anyhow::Result;
+use documents::{Name, Revision};
 use jiff::Timestamp;
 use ledger::{AreaStatus, Cycle, Overview};
-use summary::{Basis, Digest, FallbackReason, Quality};
+use summary::{Basis, FallbackReason, Quality};
 
 use crate::events::Node;
 use crate::host::Host;
-use crate::layout::INPUT;
-use crate::plant::{Plant, Seen};
+use crate::plant::{CHARGE, Plant, Seen};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum State {
@@ -34,8 +36,8 @@ pub struct Readiness {
 struct Given {
     /// None if it still has the fleet's own files.
     at: Option<Timestamp>,
-    /// Of its files, once that has been worked out.
-    digest: Option<Digest>,
+    /// Of each file that an event has replaced.
+    revisions: BTreeMap<String, Revision>,
 }
 
 impl Readiness {
@@ -49,10 +51,13 @@ impl Readiness {
     }
 
     /// Changes an area's files in one step with the note that they have changed.
-    pub fn give<T>(&self, area: usize, change: impl FnOnce() -> T) -> T {
+    pub fn give(&self, area: usize, change: impl FnOnce() -> Result<Option<Name>>) -> Result<()> {
         let mut given = self.given[area].lock().expect("no holder panics");
-        (given.at, given.digest) = (Some(Timestamp::now()), None);
-        change()
+        given.at = Some(Timestamp::now());
+        given
+            .revisions
+            .extend(change()?.map(|it| (it.file, it.revision)));
+        Ok(())
     }
 
     /// Waits until every area on this machine says that it is done. That costs the registry nothing.
@@ -98,7 +103,12 @@ impl Readiness {
     /// What an area's status says of its last input, if it has got as far as that.
     fn claim(&self, area: usize, seen: &Seen, cycle: &Cycle) -> Option<State> {
         let status = seen.status.as_ref()?;
-        let has_readings = seen.written_until >= cycle.start && status.readings == seen.charges;
+        let has = |file: &str, given: Revision| {
+            let judged = status.revisions.get(file).and_then(|it| it.parse().ok());
+            judged >= Some(given)
+        };
+        let has_readings = seen.written_until >= cycle.start
+            && seen.charges.is_some_and(|it| has(CHARGE, it.revision));
         let state = match (&status.uncertified, &status.saved) {
             (Some(cause), _) => State::Uncertified(cause.clone()),
             (_, Some(saved))
@@ -110,12 +120,9 @@ impl Readiness {
             }
             _ => return None,
         };
-        let mut given = self.given[area].lock().expect("no holder panics");
-        if given.digest.is_none() {
-            let folder = self.host.layout.folder(Node::Area(area)).join(INPUT);
-            given.digest = Some(Digest(grid::AreaFiles::read(&folder).ok()?.digest()));
-        }
-        (status.files == given.digest).then_some(state)
+        let given = self.given[area].lock().expect("no holder panics");
+        let mut files = given.revisions.iter();
+        files.all(|(file, it)| has(file, *it)).then_some(state)
     }
 }
 

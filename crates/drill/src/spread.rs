@@ -112,16 +112,17 @@ impl Spread {
     pub async fn feed(self, machine: &str, at: Timestamp) -> Result<()> {
         let (host, origin) = (self.host(machine)?, instant(at)?);
         let mut deliveries = Deliveries::default();
-        for event in &host.layout.fleet.events {
+        for (row, event) in host.layout.fleet.events.iter().enumerate() {
+            let revision = crate::sender::revision_of_row(at, row);
             if origin + event.at > Instant::now() {
                 sleep_until(origin + event.at).await;
             }
             match &event.action {
-                Action::Change { area, change } => host.change(*area, change)?,
+                Action::Change { area, change } => drop(host.change(*area, change, revision)?),
                 Action::Deliver(Target::Node(node), file) => {
-                    deliveries.give(&host, Some(*node), file)?
+                    deliveries.give(&host, Some(*node), file, revision)?
                 }
-                Action::Deliver(_, file) => deliveries.give(&host, None, file)?,
+                Action::Deliver(_, file) => deliveries.give(&host, None, file, revision)?,
                 _ => {}
             }
         }

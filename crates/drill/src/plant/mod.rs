@@ -20,13 +20,13 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use jiff::Timestamp;
 use rayon::prelude::*;
-use summary::Digest;
 use tokio::sync::{Notify, watch};
 
 use crate::events::Node;
 use crate::host::Host;
 use crate::slow::slow_down;
-pub use readings::Flaw;
+use readings::Delivered;
+pub use readings::{CHARGE, Flaw};
 use site::Site;
 use stores::Bank;
 use watcher::Watcher;
@@ -42,6 +42,7 @@ mod news {
     /// A neighbour has moved a section's stores, time has passed, or a flaw has begun or ended.
     pub const READINGS: u8 = 32;
     pub const INCARNATION: u8 = 64;
+    pub const FORECAST: u8 = 128;
     pub const ALL: u8 = u8::MAX;
 }
 
@@ -89,7 +90,7 @@ pub struct Seen {
     pub written_until: Timestamp,
     pub metered_at: Timestamp,
     /// Of `charge.csv`.
-    pub charges: Option<Digest>,
+    pub charges: Option<Delivered>,
 }
 
 /// One version of an area's `now.csv`.
@@ -135,8 +136,12 @@ impl Plant {
             now: start.into(),
             watcher: Watcher::new(layout, &areas)?,
         };
-        let look =
-            |&area: &usize| plant.look(area, news::ALL & !news::FIRST_OUTPUTS & !news::MODEL);
+        let look = |&area: &usize| {
+            plant.look(
+                area,
+                news::ALL & !news::FIRST_OUTPUTS & !news::MODEL & !news::FORECAST,
+            )
+        };
         areas.par_iter().try_for_each(look)?;
         Ok(plant.into())
     }

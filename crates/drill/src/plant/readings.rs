@@ -1,17 +1,17 @@
 //! Writes `meter.csv` and `charge.csv`, as they should be or with the flaws that a drill asks for.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::collections::HashMap;
+use std::io;
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
-use grid::table::{Cell, Writer};
+use anyhow::Result;
+use documents::{Name, Revision};
+use grid::table::{Cell, Row, Table, Writer};
 use jiff::{SignedDuration, Timestamp};
 use summary::Digest;
 
-use crate::files;
+use crate::sender::{self, Draft, Sent};
 
 pub const METER: &str = "meter.csv";
 pub const CHARGE: &str = "charge.csv";
@@ -29,7 +29,7 @@ pub enum Flaw {
     MeterInKilowatts,
     /// `charge.csv` has no rows.
     NoCharge,
-    /// Files are written in place, and stop half way until the flaw ends.
+    /// Files stop part way, with no marker, until the flaw ends.
     HalfWritten,
 }
 
@@ -48,6 +48,12 @@ impl Flaw {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Delivered {
+    digest: Digest,
+    pub revision: Revision,
+}
+
 /// Delivers files to one area's folder.
 pub struct Courier {
     folders: Vec<PathBuf>,
@@ -55,7 +61,7 @@ pub struct Courier {
     /// Flaws overlap, so one may be listed twice.
     flaws: Vec<Flaw>,
     /// Each half-written file, and the rest of it.
-    unfinished: BTreeMap<PathBuf, (File, Vec<u8>)>,
+    unfinished: Vec<(Draft, Vec<u8>)>,
 }
 
 impl Courier {
@@ -64,7 +70,7 @@ impl Courier {
             is_durable,
             folders,
             flaws: Vec::new(),
-            unfinished: BTreeMap::new(),
+            unfinished: Vec::new(),
         }
     }
 
@@ -73,7 +79,7 @@ impl Courier {
             Some(place) if !begins => drop(self.flaws.remove(place)),
             _ => self.flaws.push(flaw),
         }
-        Ok(self.finish_files()?)
+        self.finish_files()
     }
 
     fn has(&self, flaw: Flaw) -> bool {
@@ -109,40 +115,76 @@ impl Courier {
     }
 
     /// Does nothing if the `last` delivery had the same bytes.
-    pub fn deliver(&mut self, name: &str, bytes: &[u8], last: &mut Option<Digest>) -> Result<()> {
-        if last.replace(Digest::of(bytes)) == *last {
+    pub fn deliver(
+        &mut self,
+        file: &str,
+        bytes: &[u8],
+        last: &mut Option<Delivered>,
+    ) -> Result<()> {
+        let digest = Digest::of(bytes);
+        if last.is_some_and(|it| it.digest == digest) {
             return Ok(());
         }
-        for path in self.folders.clone().iter().map(|it| it.join(name)) {
-            match self.is_durable && self.flaws.is_empty() {
-                true => files::replace_durably(&path, bytes)?,
-                false => self.write(&path, bytes).with_context(files::name(&path))?,
+        let revision = sender::next_revision();
+        *last = Some(Delivered { digest, revision });
+        for folder in &self.folders {
+            let mut draft = Draft::begin(folder, &Name::new(file, revision))?;
+            if self.has(Flaw::HalfWritten) {
+                let (first, rest) = bytes.split_at(bytes.len() * 3 / 4);
+                draft.write(first)?;
+                self.unfinished.push((draft, rest.into()));
+            } else {
+                let ahead = self.has(Flaw::FutureFiles);
+                draft.write(bytes)?;
+                draft.finish(
+                    self.is_durable,
+                    ahead.then(|| SystemTime::now() + FILES_AHEAD),
+                )?;
             }
         }
         Ok(())
     }
 
-    fn write(&mut self, path: &Path, bytes: &[u8]) -> io::Result<()> {
-        if self.has(Flaw::HalfWritten) {
-            let (mut file, (first, rest)) =
-                (File::create(path)?, bytes.split_at(bytes.len() * 3 / 4));
-            file.write_all(first)?;
-            self.unfinished.insert(path.into(), (file, rest.into()));
-            return Ok(());
+    fn finish_files(&mut self) -> Result<()> {
+        for (mut draft, rest) in self.unfinished.drain(..) {
+            draft.write(&rest)?;
+            draft.finish(self.is_durable, None)?;
         }
-        let draft = path.with_added_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(bytes)?;
-        if self.has(Flaw::FutureFiles) {
-            file.set_modified(SystemTime::now() + FILES_AHEAD)?;
-        }
-        fs::rename(draft, path)
+        Ok(())
     }
+}
 
-    fn finish_files(&mut self) -> io::Result<()> {
-        let mut unfinished = std::mem::take(&mut self.unfinished).into_values();
-        unfinished.try_for_each(|(mut file, rest)| file.write_all(&rest))
-    }
+fn last_rows<T>(
+    sent: &Sent,
+    file: &str,
+    parse: impl FnMut(Row) -> grid::Result<T>,
+) -> Result<Vec<T>> {
+    let Some(bytes) = sent.last(file) else {
+        return Ok(Vec::new());
+    };
+    let table = Table::parse(file, bytes, &["time"])?;
+    Ok(table.rows().map(parse).collect::<grid::Result<_>>()?)
+}
+
+pub fn last_exchange(sent: &Sent) -> Result<Option<(Timestamp, [f64; 2])>> {
+    let reading = |row: Row| {
+        Ok((
+            row.time("time")?,
+            [row.number("p_mw")?, row.number("q_mvar")?],
+        ))
+    };
+    Ok(last_rows(sent, METER, reading)?.pop())
+}
+
+/// By store, when it was read and its MWh.
+pub fn last_charges(sent: &Sent) -> Result<HashMap<String, (Timestamp, f64)>> {
+    let reading = |row: Row| {
+        Ok((
+            row.text("id").into(),
+            (row.time("time")?, row.number("mwh")?),
+        ))
+    };
+    Ok(HashMap::from_iter(last_rows(sent, CHARGE, reading)?))
 }
 
 /// How far off a reading is, from -1 to 1. The same reading is always off by the same.

@@ -8,14 +8,13 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
-use grid::{Area, AreaFiles, Complex, Forecast, Kind, PERIOD};
+use grid::{AreaFiles, Complex, Forecast, Kind, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 use serde::Deserialize;
-use summary::Digest;
 
 use super::copies::Copies;
 use super::meter::{Meter, plan};
-use super::readings::{self, CHARGE, Courier, Flaw, METER};
+use super::readings::{self, CHARGE, Courier, Delivered, Flaw, METER};
 use super::stores::{Bank, Store, stores_of};
 use super::{Plant, Seen, Told, lock, news};
 use crate::events::Node;
@@ -23,6 +22,7 @@ use crate::files;
 use crate::fleet::read_table;
 use crate::layout::{INPUT, Layout, OUTPUTS, SLOW, STATE, TOLD};
 use crate::outputs::Outputs;
+use crate::sender::Sent;
 
 /// Enough to make a reading newer than the last, or than a switch.
 const MOMENT: SignedDuration = SignedDuration::from_micros(1);
@@ -46,10 +46,11 @@ pub struct Site {
     own: Mutex<Bank>,
     /// The last that could be read. Chargers are measured against its plan.
     forecast: Forecast,
+    has_new_forecast: bool,
     pub meter: Meter,
     courier: Courier,
     /// Of `meter.csv`.
-    delivered: Option<Digest>,
+    delivered: Option<Delivered>,
     told: Vec<Told>,
     overruns: Vec<String>,
     pub seen: Seen,
@@ -64,16 +65,11 @@ impl Site {
     ) -> Result<Self> {
         let first = layout.copies(area).next().context("it runs elsewhere")?;
         let (fleet, home) = (&layout.fleet, layout.folder(first));
-        let model = Area::read(&home.join(INPUT))?;
+        let sent = Sent::read(&home.join(INPUT))?;
+        let model = sent.area()?;
         let is_closed = |(tie, branch): (usize, _)| (branch, fleet.ties[tie].ends[0].area == area);
         let branches = fleet.ends_of(area).map(is_closed).collect();
-        let last = read_table(&home.join(INPUT).join(METER), &["time"], |row| {
-            Ok((
-                row.time("time")?,
-                [row.number("p_mw")?, row.number("q_mvar")?],
-            ))
-        });
-        let (metered_at, exchange) = match last?.and_then(|mut rows| rows.pop()) {
+        let (metered_at, exchange) = match readings::last_exchange(&sent)? {
             Some(reading) => reading,
             None => (start, plan(&model, start, &branches)?),
         };
@@ -82,6 +78,7 @@ impl Site {
             stores: stores_of(&model, fleet.ends_of(area).map(|(_, branch)| branch))?,
             own: Bank::new(start).into(),
             forecast: model.forecast.clone(),
+            has_new_forecast: false,
             meter: Meter::new(exchange, branches),
             courier: Courier::new(layout.inputs(area), layout.is_durable),
             delivered: None,
@@ -97,7 +94,7 @@ impl Site {
             area,
             layout,
         };
-        site.resume(sections)?;
+        site.resume(&sent, sections)?;
         Ok(site)
     }
 
@@ -115,14 +112,8 @@ impl Site {
     }
 
     /// Takes the stores' states from the readings of an earlier run, if there was one.
-    fn resume(&mut self, sections: &[Mutex<Bank>]) -> Result<()> {
-        let rows = read_table(&self.home.join(INPUT).join(CHARGE), &["time"], |row| {
-            Ok((
-                row.text("id").to_owned(),
-                (row.time("time")?, row.number("mwh")?),
-            ))
-        });
-        let rows = HashMap::<_, _>::from_iter(rows?.unwrap_or_default());
+    fn resume(&mut self, sent: &Sent, sections: &[Mutex<Bank>]) -> Result<()> {
+        let rows = readings::last_charges(sent)?;
         for (stores, bank) in self.banks(sections) {
             let mut bank = lock(bank);
             for store in stores {
@@ -135,6 +126,10 @@ impl Site {
             }
         }
         Ok(())
+    }
+
+    fn sent(&self) -> Result<Sent> {
+        Sent::read(&self.home.join(INPUT))
     }
 
     pub fn slowness(&self) -> f64 {
@@ -154,7 +149,9 @@ impl Site {
         let is_needed = read_at > at && self.meter.has_switched();
         // With files that can't be read or solved, the area could not split a reading either.
         let is_read = is_needed
-            && Area::read(&self.home.join(INPUT))
+            && self
+                .sent()
+                .and_then(|it| it.area())
                 .is_ok_and(|model| self.meter.move_sections(&model, self.seen.time).is_ok());
         if is_read {
             self.seen.metered_at = read_at.max(plant.switched_at(self.area)) + MOMENT;
@@ -198,6 +195,7 @@ impl Site {
     }
 
     pub fn look(&mut self, plant: &Plant, mut news: u8) -> Result<()> {
+        self.has_new_forecast |= news & news::FORECAST != 0;
         let here = self.layout.copies(self.area).count();
         if here > 1 && self.choose_copy()? {
             news |= news::STATUS | news::ANY_OUTPUTS;
@@ -217,7 +215,7 @@ impl Site {
         }
         // The area refuses files that can't be read, and so says why.
         if news & news::MODEL != 0
-            && let Ok(model) = Area::read(&self.home.join(INPUT))
+            && let Ok(model) = self.sent().and_then(|it| it.area())
             && let branches = self
                 .layout
                 .fleet
@@ -317,13 +315,12 @@ impl Site {
     }
 
     fn move_stores(&mut self, plant: &Plant, outputs: &HashMap<String, Complex>, time: Timestamp) {
-        if self
-            .stores
-            .iter()
-            .flatten()
-            .any(|it| it.device.kind == Kind::Charger)
-            && let Ok(bytes) = fs::read(self.home.join(INPUT).join(AreaFiles::PROFILES))
-            && let Ok(forecast) = Forecast::parse(AreaFiles::PROFILES, &bytes)
+        let mut stores = self.stores.iter().flatten();
+        if stores.any(|it| it.device.kind == Kind::Charger)
+            && std::mem::take(&mut self.has_new_forecast)
+            && let Ok(sent) = self.sent()
+            && let Some(bytes) = sent.last(AreaFiles::PROFILES)
+            && let Ok(forecast) = Forecast::parse(AreaFiles::PROFILES, bytes)
         {
             self.forecast = forecast;
         }

@@ -1,4 +1,4 @@
-//! Hears at once of each file that is renamed into an area's folders, at no cost while none is.
+//! Hears at once of each file that comes into an area's folders, at no cost while none is.
 
 use std::collections::HashMap;
 use std::mem::MaybeUninit;
@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result};
+use documents::{ACK, MARKER, Name};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 use tokio::io::unix::AsyncFd;
@@ -49,7 +50,7 @@ impl Watcher {
     fn add(&self, watched: Watched) -> Result<()> {
         let path = watched.home.join(watched.folder);
         let flags = match watched.folder {
-            "" => WatchFlags::MOVED_TO | WatchFlags::CREATE,
+            "" | INPUT => WatchFlags::MOVED_TO | WatchFlags::CREATE,
             _ => WatchFlags::MOVED_TO,
         };
         match inotify::add_watch(&self.queue, &path, flags) {
@@ -105,10 +106,24 @@ impl Watcher {
                 (OUTPUTS, "incarnation") => ring(area, news::INCARNATION),
                 (OUTPUTS, "now.csv") => ring(area, news::FIRST_OUTPUTS),
                 (OUTPUTS, "schedule.json") => ring(area, news::ALL_OUTPUTS),
-                (INPUT, readings::METER | readings::CHARGE | grid::AreaFiles::PROFILES) => {}
-                (INPUT, _) => ring(area, news::MODEL),
+                (INPUT, _) => news_of_input(name)
+                    .into_iter()
+                    .for_each(|it| ring(area, it)),
                 _ => {}
             }
         }
+    }
+}
+
+/// A marker comes with each document in the folder. What `flexgate deliver` sends shows only by its answer.
+fn news_of_input(entry: &str) -> Option<u8> {
+    let Some(document) = entry.strip_suffix(MARKER) else {
+        let is_request = entry.strip_suffix(ACK)?.parse::<Name>().is_err();
+        return is_request.then_some(news::MODEL | news::FORECAST);
+    };
+    match &*document.parse::<Name>().ok()?.file {
+        grid::AreaFiles::PROFILES => Some(news::FORECAST),
+        readings::METER | readings::CHARGE => None,
+        _ => Some(news::MODEL),
     }
 }

@@ -52,7 +52,7 @@ fn batteries_with_no_charge_readings_are_not_used() {
     let unused = Rig::playing(&[]);
     unused.drill(1);
     let batteries = |rig: &Rig| {
-        let charges = rig.read("out/cluster/area-a003/input/charge.csv");
+        let charges = rig.sent("area-a003", "charge.csv");
         let rows = charges.lines().filter_map(|row| row.split_once(",battery"));
         rows.map(|(_, rest)| rest.to_owned()).collect::<Vec<_>>()
     };

@@ -25,7 +25,8 @@ fn the_stores_move_by_the_outputs_and_the_meter_shows_the_setpoint() {
     let file = |name: &str| rig.read(&format!("out/cluster/area-a003/{name}"));
     assert!(!file("config.toml").contains("simulation"));
 
-    let meter = file("input/meter.csv");
+    let sent = |name: &str| rig.sent("area-a003", name);
+    let meter = sent("meter.csv");
     let reading = &rows(&meter, 0)["2027-06-01T08:15:00Z"];
     let setpoint = exchange(&left.entry(1, "a003")["setpoints"][0]);
     assert_eq!(
@@ -33,7 +34,11 @@ fn the_stores_move_by_the_outputs_and_the_meter_shows_the_setpoint() {
         0.0
     );
 
-    let texts = ["input/devices.csv", "outputs/now.csv", "input/charge.csv"].map(file);
+    let texts = [
+        sent("devices.csv"),
+        file("outputs/now.csv"),
+        sent("charge.csv"),
+    ];
     let [devices, outputs, charges] = [rows(&texts[0], 0), rows(&texts[1], 1), rows(&texts[2], 1)];
     let mut moved = 0.0;
     for (id, device) in devices.iter().filter(|(_, cells)| cells[2] == "battery") {
@@ -71,7 +76,7 @@ fn noisy_charge_readings_fail_no_verification() {
     exact.drill(1);
     rig.write_events(&[]);
     rig.drill_with("--replicas 1 --charge-noise 0.02");
-    let charges = |rig: &Rig| rig.read("out/cluster/area-a003/input/charge.csv");
+    let charges = |rig: &Rig| rig.sent("area-a003", "charge.csv");
     assert_ne!(charges(&rig), charges(&exact));
 }
 

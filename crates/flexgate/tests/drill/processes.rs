@@ -116,12 +116,11 @@ fn explain_names_a_failed_verification_and_gives_the_saved_sets_extremes() {
     );
     assert!(!said.contains("none is certified"), "{said}");
 
-    rig.write("weak.m", &rig.weak_network("a001"));
-    std::fs::rename(
-        rig.path("weak.m"),
-        rig.path("out/cluster/area-a001/input/network.m"),
-    )
-    .unwrap();
+    rig.write(
+        "out/cluster/area-a001/input/network@1.m",
+        &rig.weak_network("a001"),
+    );
+    rig.write("out/cluster/area-a001/input/network@1.m.ready", "");
     eventually(|| !is_full(2));
     rig.succeed("admin close 2 --config out/cluster/admin/config.toml --timeout 120");
     eventually(|| area()["last_report"]["cycle"] == 2);

@@ -104,6 +104,12 @@ impl Rig {
         fs::read_to_string(self.path(name)).unwrap()
     }
 
+    /// The last of a file that the drill sent to one of its processes.
+    pub fn sent(&self, process: &str, file: &str) -> String {
+        let sent = drill::Sent::read(&self.path(&format!("out/cluster/{process}/input")));
+        String::from_utf8(sent.unwrap().last(file).unwrap().into()).unwrap()
+    }
+
     pub fn write(&self, name: &str, text: &str) {
         fs::write(self.path(name), text).unwrap();
     }

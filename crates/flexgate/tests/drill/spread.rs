@@ -94,9 +94,6 @@ fn a_second_host_takes_over_an_area_and_its_plant_and_gives_a_scheduler_its_inpu
     rig.succeed(&step(&format!("conduct {at}")));
 
     assert_two_whole_cycles(&rig);
-    assert_eq!(
-        rig.read("out/cluster/scheduler-2/input/outages.csv"),
-        outage
-    );
+    assert_eq!(rig.sent("scheduler-2", "outages.csv"), outage);
     eventually(|| area()["metered_at"] == rig.exchange()["cycle"]["start"]);
 }
