@@ -31,10 +31,11 @@ def cases():
 
 
 def own_cores():
-    """Areas on the same cores share a board, so each of pytest's workers keeps to its own."""
+    """Areas on the same set of cores share a board, so each of pytest's workers has another set."""
     worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     cores = sorted(os.sched_getaffinity(0))
-    return {cores[(worker * CORES_EACH + n) % len(cores)] for n in range(CORES_EACH)}
+    step = 1 + worker // len(cores)
+    return {cores[(worker * CORES_EACH + n * step) % len(cores)] for n in range(CORES_EACH)}
 
 
 def can_mount():
