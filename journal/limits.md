@@ -16,6 +16,7 @@
 | Input can change after the gate | Any schedule is fixed at some moment. Freezing again without end would let one restless area keep all from a schedule. The area's own verification, and its guard on the outputs, cover the rest |
 | A result can be `unverifiable` | An area that was away has no input from the time of that schedule. `passed` or `failed` would be a guess |
 | A cycle can be skipped | A schedule that came after its first period had begun would be followed late, from a state that it didn't assume. Holding the exchange is the declared fallback |
+| A schedule that is logged in time can be served after its deadline | If every replica fails just then, their disks can't show whether an area had already got it. [Every remedy that was tried](bugs/late-commit-publishes.md) fails in the same way. An area verifies it for the time that is left |
 | A charger that is never read offers less and less, if its outputs follow the voltage | The area isn't told the voltage. Two plants that stand at opposite ends of the band give it the same input, and their chargers drift apart. Outputs must be safe for both. In `band.rs`'s test, over 90% of the room that it gives up is that drift. The area warns, and one reading gives it all back |
 | A schedule's violation and cost are the least only near its own voltages | The AC equations aren't convex, and even deciding whether they have a lawful solution is NP-hard. More starts make a miss rarer, and any deadline ends them. The violation that is published is true, and raises its alarm |
 | A rigid period may miss its setpoint by a stated tolerance | With nothing to steer, losses vary with the interface's voltage, so no one exchange is exact across the band. The summary states the tolerance, and a set with none would be empty |

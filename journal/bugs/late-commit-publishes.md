@@ -1,6 +1,6 @@
 # late-commit-publishes
 
-State: open, and no fix is possible. Rank 3.
+State: closed as [a limit](../limits.md), since no fix is possible. Rank 3.
 
 - **Found by:** a model tester.
 - **How it showed:** Every replica was killed while a schedule's entry was being synced. They returned after its deadline, and served it, dated before the deadline.
@@ -18,6 +18,6 @@ State: open, and no fix is possible. Rank 3.
   The lateness does no harm: an area verifies a schedule when it comes, for the time that is left, and otherwise holds.
   The manual now says that the deadline is for the log.
 - **Cost:** None.
-- **Test:** `tests/bugs/orders/late-commit-publishes.py` is expected to fail. It had stopped showing the bug, in 7 runs of 7, until the scheduler's inputs were delivered before the gate. It then showed it in 3 of 3.
+- **Test:** A script showed it in 3 runs of 3. It had to cut the power within 700 ms of a write, and passed if it missed, so it decided nothing and is deleted.
   `a_late_pass_counts_from_when_it_came` and
   `a_late_verification_counts_only_the_minutes_that_are_left` in `crates/area/src/station/tests/live.rs` cover the area.
