@@ -1,7 +1,7 @@
 //! The area process's config file.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use disk::{Claim, is_same_folder};
@@ -15,9 +15,9 @@ use crate::station::outputs_folder;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// The area folder. Live inputs are dropped into it.
+    /// The area folder. Documents are delivered to it, and kept in it.
     pub folder: PathBuf,
-    /// Where it keeps proofs, results and the inputs in force.
+    /// Where it keeps its journal, proofs and results.
     pub state: PathBuf,
     /// Where it writes what to follow. Default: `outputs` in `state`.
     pub outputs: Option<PathBuf>,
@@ -64,6 +64,19 @@ impl Config {
         self.threads.unwrap_or(1).max(1)
     }
 
+    /// With absolute paths. A deployment may replace the folder that the process was started in.
+    pub(crate) fn anchored(mut self) -> std::io::Result<Self> {
+        let paths = [
+            &mut self.folder,
+            &mut self.state,
+            &mut self.registry.identity.0,
+        ];
+        for path in (paths.into_iter().chain(&mut self.outputs)).chain(&mut self.archive) {
+            *path = std::path::absolute(Path::new(".").join(&*path))?;
+        }
+        Ok(self)
+    }
+
     pub(crate) fn check_outputs(&self) -> anyhow::Result<()> {
         let outputs = outputs_folder(self);
         ensure!(
@@ -84,7 +97,8 @@ impl Config {
                 "archive and state must differ, since old evidence is removed from state"
             );
         }
-        let claim = Claim::take([&self.state, &outputs_folder(self)], &archive::owner(area))?;
+        let (outputs, kept) = (outputs_folder(self), self.folder.join(documents::KEPT));
+        let claim = Claim::take([&self.state, &outputs, &kept], &archive::owner(area))?;
         for folder in self.archive.iter() {
             disk::mark(folder, &archive::owner(area))?;
         }

@@ -53,6 +53,7 @@ pub const MOVED_AT_ONCE: usize = 8;
 pub fn run(config: Config) -> anyhow::Result<()> {
     // Even to withdraw outputs from such a folder would replace an input.
     config.check_outputs()?;
+    let config = config.anchored()?;
     start(&config).inspect_err(|cause| station::stop_early(&config, &format!("{cause:#}")))
 }
 

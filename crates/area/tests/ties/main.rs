@@ -4,8 +4,6 @@ mod awaited;
 mod live;
 mod rig;
 
-use std::fs::File;
-use std::io::{Seek, Write};
 use std::time::Duration;
 
 use ledger::{AreaView, Declare, Report, Verdict};
@@ -172,26 +170,24 @@ async fn a_summary_is_saved_only_after_the_reading_that_came_before_it() {
 }
 
 #[tokio::test]
-async fn a_file_of_switches_that_is_written_in_place_loses_none() {
+async fn a_switch_that_comes_after_a_higher_one_is_not_reported() {
     let rig = Rig::start().await;
-    let mut file = File::create(rig.path("ties.csv")).unwrap();
-    writeln!(file, "time,tie,feeder").unwrap();
-    sleep(Duration::from_secs(3)).await;
-    write!(file, "{},t,b", before_noon(8)).unwrap();
-    rig.view_once(|it| it.ties["t"].feeder == "b").await;
-
-    // The writer still has it open when it is put aside.
-    while rig.path("ties.csv").exists() {
-        sleep(Duration::from_millis(20)).await;
+    for (revision, feeder, minutes, answer) in [(6, "b", 7, "200"), (5, "a", 8, "409")] {
+        let path = |ending| rig.path(&format!("ties@{revision}.csv{ending}"));
+        let text = format!("time,tie,feeder\n{},t,{feeder}", before_noon(minutes));
+        std::fs::write(path(""), text).unwrap();
+        std::fs::write(path(".ready"), "").unwrap();
+        until(|| std::fs::read_to_string(path(".ack")).is_ok_and(|it| it.starts_with(answer)))
+            .await;
     }
-    file.rewind().unwrap();
-    write!(file, "time,tie,feeder\n{},t,a", before_noon(7)).unwrap();
-    rig.view_once(|it| it.ties["t"].feeder == "a").await;
+    let is_told =
+        |it: &AreaView| it.status.alarms.contains_key("revisions") && it.ties["t"].feeder == "b";
+    let tie = &rig.view_once(is_told).await.ties["t"];
+    assert_eq!((tie.revision, tie.disputed), (1, false));
 }
 
-/// As it must in a folder that the area can't write, which a test run by root can't arrange.
 #[tokio::test]
-async fn a_file_of_switches_that_stays_holds_nothing_up() {
+async fn a_switch_that_is_repeated_all_the_time_holds_nothing_up() {
     let rig = Rig::start().await;
     let stays = async {
         loop {
@@ -313,17 +309,22 @@ async fn switches_that_a_cut_holds_up_all_arrive_even_after_a_restart() {
 #[tokio::test]
 async fn a_restart_with_saved_switches_costs_no_result_and_replays_none() {
     let mut rig = Rig::start().await;
+    let [kept, copy] = ["kept", "copy"].map(|it| rig.path(it));
     for (feeder, minutes) in [("b", 9), ("a", 8)] {
         rig.report(feeder, before_noon(minutes));
         rig.view_once(|it| it.ties["t"].feeder == feeder).await;
+        rig.stop_area().await;
+        if !copy.exists() {
+            std::fs::create_dir(&copy).unwrap();
+            for file in kept.read_dir().unwrap().flatten() {
+                _ = std::fs::copy(file.path(), copy.join(file.file_name()));
+            }
+            rig.run_area();
+        }
     }
-    rig.stop_area().await;
     // Its disk is rolled back to before the second.
-    std::fs::remove_file(rig.path("ties.csv")).ok();
-    rig.put(
-        "ties.saved.csv",
-        format!("time,tie,feeder\n{},t,b", before_noon(9)),
-    );
+    std::fs::rename(&kept, rig.path("lost")).unwrap();
+    std::fs::rename(copy, kept).unwrap();
     rig.publish_fallbacks().await;
     rig.run_area();
     let view = rig.view_once(|it| it.owed.is_empty()).await;
@@ -355,26 +356,10 @@ async fn a_waiting_switch_of_a_tie_that_has_gone_is_dropped() {
     rig.report("b", before_noon(9));
     until(|| is_journalled(&rig, before_noon(9))).await;
     rig.stop_area().await;
-    std::fs::rename(rig.path("ties.csv"), rig.path("ties.saved.csv")).unwrap();
     rig.run_area_with(Vec::new());
     let has_no_tie = |it: &ledger::Version| it.ties.is_empty();
     rig.view_once(|it| it.status.last_version.as_ref().is_some_and(has_no_tie))
         .await;
-}
-
-#[tokio::test]
-async fn a_receipt_that_a_power_cut_blanked_costs_nothing() {
-    let mut rig = Rig::start().await;
-    rig.stop_area().await;
-    rig.put("ties.saved.csv", String::new());
-    rig.publish_fallbacks().await;
-    rig.run_area();
-    let report = rig
-        .view_once(|it| it.owed.is_empty())
-        .await
-        .status
-        .last_report;
-    assert_eq!(report.unwrap().verification.verdict, Verdict::Passed);
 }
 
 #[tokio::test]

@@ -5,11 +5,13 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use disk::SimulatedDisk;
+use documents::{MARKER, Name, Revision};
 use flexgate_area::{Config, Status, Tie, status_path};
 use futures::future::BoxFuture;
 use grid::{AreaFiles, PERIOD};
@@ -294,10 +296,12 @@ impl Rig {
         self.folder.path().join(name)
     }
 
-    pub fn put(&self, name: &str, text: String) {
-        let draft = self.folder.path().join("draft");
-        fs::write(&draft, text).unwrap();
-        fs::rename(draft, self.folder.path().join(name)).unwrap();
+    /// Delivers the next revision of a file, through the folder.
+    pub fn put(&self, file: &str, text: String) {
+        static NEXT: AtomicU64 = AtomicU64::new(1);
+        let name = Name::new(file, Revision::numbered(NEXT.fetch_add(1, Relaxed)));
+        fs::write(self.path(&name.to_string()), text).unwrap();
+        fs::write(self.path(&format!("{name}{MARKER}")), "").unwrap();
     }
 
     pub fn meter(&self, time: Timestamp, p_mw: f64) {

@@ -230,9 +230,10 @@ impl Exchange {
         let now = self.admin.overview().await.unwrap().cycle.start;
         let copies = ["east", "west", "standby"].into_iter();
         for area in copies.filter(|it| self.stored.path(it).exists()) {
-            let draft = self.stored.path("draft");
-            fs::write(&draft, format!("time,p_mw,q_mvar\n{now},1.1,0.45\n")).unwrap();
-            fs::rename(draft, self.stored.path(&format!("{area}/input/meter.csv"))).unwrap();
+            let name = format!("{area}/input/meter@{}.csv", now.as_second());
+            let text = format!("time,p_mw,q_mvar\n{now},1.1,0.45\n");
+            fs::write(self.stored.path(&name), text).unwrap();
+            fs::write(self.stored.path(&format!("{name}.ready")), "").unwrap();
         }
         let is_ready = |area: &AreaStatus| {
             area.metered_at == now

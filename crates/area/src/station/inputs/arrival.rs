@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use documents::Revision;
 use grid::{Forecast, PERIOD, Profile};
-use jiff::{Timestamp, TimestampRound, Unit};
+use jiff::{SignedDuration, Timestamp, TimestampRound, Unit};
 
 use super::charge::LONGEST_PROJECTION;
 use super::{FORECAST, Inputs, METER, Switch, TIE_SWITCHES};
@@ -16,7 +17,8 @@ use crate::station::telecontrol::PointId;
 
 /// What an exchange schedules, unless the registry says otherwise.
 const USUAL_PERIODS: usize = 96;
-const IN_FUTURE: &str = "in the future";
+/// The registry counts no older row.
+const LONGEST_CORRECTION: SignedDuration = SignedDuration::from_hours(6 * 7 * 24);
 
 /// When it was taken, and the exchange.
 pub type Reading = (Timestamp, [f64; 2]);
@@ -135,13 +137,50 @@ impl Arrivals {
 
     /// Its rows may be old, as those of a correction or a backlog are, but not all in the future.
     pub fn admit_meter(&self, rows: &MeterRows, inputs: Option<&Inputs>) -> Result<(), String> {
-        let last = self.last_row(rows, inputs, self.start(inputs));
-        last.map(drop).map_err(|cause| match self.known.cycle {
-            None if cause.ends_with(IN_FUTURE) => {
+        let start = self.start(inputs);
+        let (time, _) = (self.last_row(rows, inputs, start)).map_err(|it| self.by_clock(it))?;
+        match start.min(self.now).duration_since(time) > LONGEST_CORRECTION {
+            true => Err(format!(
+                "{METER}: the last reading is from {time}, too long ago to count"
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// A plain name gets the next revision, so only its dates can show a wrong clock, or a late retry
+    /// that would undo a correction. A date that is yet to come holds up nothing.
+    pub fn admit_plain_meter(
+        &self,
+        rows: &MeterRows,
+        (revision, standing): &(Revision, Arc<MeterRows>),
+        inputs: Option<&Inputs>,
+    ) -> Result<(), String> {
+        if self.known.cycle.is_none() && standing.is_empty() {
+            return Ok(());
+        }
+        let start = self.start(inputs);
+        let (time, _) = (self.reading(rows, inputs, start)).map_err(|it| self.by_clock(it))?;
+        // A trial's time is its cycle's, which may be long past.
+        let has_come =
+            |time| time <= self.now + CLOCK_ERROR && (time <= start + PERIOD || self.known.is_live);
+        // Nobody can outrun a numbered feed, and no plain file is a retry of one.
+        let is_mending =
+            revision.amendment == 0 && *revision != Revision::FIRST && self.is_present(time);
+        match self.last_date(standing, inputs) {
+            Some(held) if time < held && has_come(held) && !is_mending => Err(format!(
+                "{METER}: its last reading is from {time}, and a later one stands, from {held}"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn by_clock(&self, cause: String) -> String {
+        match self.known.cycle {
+            None if !cause.ends_with('?') => {
                 format!("{cause}. That is by the clock, since the cycle is not yet known")
             }
             _ => cause,
-        })
+        }
     }
 
     /// The date of the last row that is not in the future.
@@ -224,7 +263,7 @@ impl Arrivals {
     pub fn in_future(&self, rows: &MeterRows, start: Timestamp) -> Option<String> {
         let last = rows.keys().next_back();
         let last = last.filter(|it| **it > self.latest_reading(rows, start));
-        last.map(|time| format!("{METER}: a reading is dated {time}, {IN_FUTURE}"))
+        last.map(|time| format!("{METER}: a reading is dated {time}, in the future"))
     }
 }
 

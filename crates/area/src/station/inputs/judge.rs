@@ -14,7 +14,7 @@ use super::ties::Switches;
 use super::whole::Whole;
 use super::{
     AGEING, CHARGE, Current, FIXED_NAMES, FORECAST, Horizon, InForce, Inputs, METER, TIE_SWITCHES,
-    Used, meant_input, succession,
+    Used, succession,
 };
 use crate::Tie;
 use crate::agent::MeterRows;
@@ -286,13 +286,7 @@ impl Judge {
     fn is_passed(&self, docket: &Docket, document: &Document) -> bool {
         match &*document.id.name.file {
             TIE_SWITCHES => self.switches.is_passed(document, &self.ties),
-            // It has no place in that file's order.
-            file => match meant_input(file).filter(|_| !self.reads(file)) {
-                Some(meant) => {
-                    (docket.accepted(meant).iter()).any(|it| it.arrived > document.arrived)
-                }
-                None => docket.is_passed(document),
-            },
+            _ => docket.is_passed(document),
         }
     }
 
@@ -304,36 +298,27 @@ impl Judge {
     ) -> BTreeMap<String, String> {
         let mut refused = hearing.strays.clone();
         refused.extend(first.into_iter().flat_map(|it| it.doubts.clone()));
-        let again = "deliver it again, with a higher revision";
         for (file, documents) in &docket.by_file {
             for document in documents {
                 let name = &document.id.name;
-                let (file, cause) = match (docket.verdict(document), meant_input(file)) {
-                    _ if docket.disputed.contains(name) => (
-                        *file,
-                        format!("{name} came with two different contents: {again}"),
+                let cause = match docket.verdict(document) {
+                    _ if docket.disputed.contains(name) => format!(
+                        "{name} came with two different contents: deliver it again, with a higher revision"
                     ),
                     // Without a model, all the files are refused for the fault of one.
-                    (Some(Verdict::Refused(cause)), _)
+                    Some(Verdict::Refused(cause))
                         if self.whole.set.value.as_ref().err() != Some(cause) =>
                     {
-                        (*file, explain(document, cause))
-                    }
-                    (Some(Verdict::Unread), Some(meant)) if self.has_use_for(meant) => {
-                        (meant, misnamed(document, meant))
+                        explain(document, cause)
                     }
                     _ => continue,
                 };
                 if !self.is_passed(docket, document) {
-                    refused.insert(file.into(), cause);
+                    refused.insert((*file).into(), cause);
                 }
             }
         }
         refused
-    }
-
-    fn has_use_for(&self, file: &str) -> bool {
-        file != TIE_SWITCHES || !self.ties.is_empty()
     }
 
     fn find_spent(&self, docket: &Docket, state: &InForce) -> Vec<Id> {
@@ -372,7 +357,7 @@ impl Judge {
         let unread = docket
             .by_file
             .iter()
-            .filter(|it| inputs.is_some() && !self.reads(it.0) && meant_input(it.0).is_none());
+            .filter(|it| inputs.is_some() && !self.reads(it.0));
         let mut unread = Vec::from_iter(unread.map(|it| it.1));
         unread.sort_by_key(|all| std::cmp::Reverse(all.iter().map(|it| it.arrived).max()));
         let old = unread.into_iter().skip(MOST_UNREAD).flatten();
@@ -458,11 +443,6 @@ fn explain(document: &Document, cause: &str) -> String {
         Revision::FIRST => cause.into(),
         _ => format!("{cause} (in {name})"),
     }
-}
-
-fn misnamed(document: &Document, meant: &str) -> String {
-    let name = &document.id.name;
-    format!("{meant}: {name} is named like it, and is not read. Deliver {meant}")
 }
 
 fn is_same(one: &InForce, other: &InForce) -> bool {

@@ -9,7 +9,8 @@ use futures::future::BoxFuture;
 use tokio::time::timeout;
 
 use super::Bench;
-use crate::station::inputs::{FIXED_NAMES, FORECAST, Judge, METER, Verdict, meant_input, meter};
+use crate::station::inputs::{FIXED_NAMES, FORECAST, Judge, METER, Verdict, meter};
+use crate::station::state::State;
 use crate::station::{Station, lock};
 
 /// How long an answer waits for its verdict to be saved.
@@ -32,11 +33,27 @@ impl Role for Desk {
         FIXED_NAMES.contains(&file) || self.0.upgrade().is_some_and(is_network)
     }
 
+    /// Any other may be a network that new settings will name.
+    fn check_file(&self, file: &str) -> Result<(), String> {
+        let may_be_network = [".m", ".json"]
+            .iter()
+            .any(|it| file.to_lowercase().ends_with(it));
+        match may_be_network || self.reads(file) {
+            true => Ok(()),
+            false => Err(format!(
+                "{file}: the inputs are {}, and the network that area.toml names",
+                FIXED_NAMES.join(", ")
+            )),
+        }
+    }
+
     fn numbering(&self, file: &str) -> Result<Numbering, Answer> {
         let station = self.0.upgrade().ok_or_else(stopped)?;
         let mut numbering = station.numbering(file)?;
         if file == METER {
             numbering.above = numbering.above.max(station.meter_log.highest());
+            let given = numbering.next(&station.kept.holdings(), file);
+            *lock(&station.intake.plain_meter) = Some(given);
         }
         Ok(numbering)
     }
@@ -71,6 +88,9 @@ impl Role for Desk {
 impl Station {
     /// Judges documents as if they were kept. It blocks.
     fn vet(&self, sent: &[Document]) -> Result<(), Answer> {
+        let plain = lock(&self.intake.plain_meter).take();
+        let is_plain_meter =
+            |it: &&Document| it.id.name.file == METER && Some(it.id.name.revision) == plain;
         self.judge();
         let (before, first) = {
             let Bench { judge, first, .. } = &*lock(&self.intake.bench);
@@ -88,25 +108,31 @@ impl Station {
                 Some(refusal) => return Err(refusal),
             }
         }
+        if let Some(Document { bytes, .. }) = sent.iter().find(is_plain_meter) {
+            self.admit_plain_meter(bytes).map_err(Answer::Invalid)?;
+        }
         let file = &sent[0].id.name.file;
         (judge.admit_sent(&before)).map_err(|cause| Answer::Invalid(format!("{file}: {cause}")))
+    }
+
+    fn admit_plain_meter(&self, bytes: &[u8]) -> Result<(), String> {
+        let (rows, now) = (
+            meter::parse(bytes).unwrap_or_default(),
+            self.step(State::revision),
+        );
+        let arrivals = self.horizon.borrow().clone().at(self.now());
+        let admitted = arrivals.admit_plain_meter(&rows, &now.meter, now.value.as_deref().ok());
+        admitted.map_err(|it| format!("{it}. To send only older rows, give the file a revision"))
     }
 
     /// `None` if it is accepted, or has yet to be judged.
     fn answer_by(&self, judge: &Judge, id: &Id) -> Option<Answer> {
         let file = &id.name.file;
-        let may_be_network = [".m", ".json"].iter().any(|it| file.ends_with(it));
         Some(match judge.verdict(id) {
             Some(Verdict::Refused(cause)) => Answer::Invalid(cause.clone()),
             Some(Verdict::Replaced) => self.replaced(id, "higher revisions had replaced all of it"),
-            Some(Verdict::Unread) if may_be_network && meant_input(file).is_none() => {
-                Answer::Pending(format!(
-                    "{file} counts once area.toml names it as the network"
-                ))
-            }
-            Some(Verdict::Unread) => Answer::Invalid(format!(
-                "{file}: the inputs are {}, and the network that area.toml names",
-                FIXED_NAMES.join(", ")
+            Some(Verdict::Unread) => Answer::Pending(format!(
+                "{file} counts once area.toml names it as the network"
             )),
             Some(Verdict::Accepted) | None => return None,
         })

@@ -4,14 +4,12 @@
 //! had come during the stop or was refused, so it becomes revision 0.1 and is judged as any other.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use disk::{Disk, Format};
-use documents::{Document, File, Files, Name, Revision};
+use documents::{Document, File, Files, Name, Revision, earlier};
 use grid::AreaFiles;
-use serde::Deserialize;
-use serde_bytes::ByteBuf;
-use summary::Digest;
 
 use crate::Config;
 use crate::station::inputs::{
@@ -19,63 +17,25 @@ use crate::station::inputs::{
 };
 use crate::station::{Station, Surroundings, past};
 
-/// In `state`, the files in force. The index was renamed once it had missed a save.
-const IN_FORCE: &str = "in-force";
-const INDEXES: [&str; 2] = ["index", "outdated"];
 /// In the input folder, the model that a refused network was judged by.
 const LAST_GOOD: &str = ".last-good";
 /// In the input folder, each tie's last switch. The second file's rows are the later.
 const RECEIPTS: [&str; 2] = ["ties.earlier.csv", "ties.saved.csv"];
 
-#[derive(Deserialize)]
-enum Contents {
-    Inline(ByteBuf),
-    /// In a file that is named after its hash.
-    Apart(String),
-}
-
-fn in_force(state: &dyn Disk, index: &str) -> Option<Files> {
-    let format = Format {
-        name: "inputs in force",
-        version: 1,
-    };
-    let index: BTreeMap<String, (Contents, Duration)> =
-        format.load(state, &format!("{IN_FORCE}/{index}")).ok()??;
-    let file = |(name, (contents, delivered))| {
-        let bytes = match contents {
-            Contents::Inline(bytes) => bytes.into_vec(),
-            Contents::Apart(hash) => (state.read(&format!("{IN_FORCE}/{hash}")).ok()?)
-                .filter(|it| Digest::of(it).to_string() == hash)?,
-        };
-        Some((name, File::new(bytes.into(), UNIX_EPOCH + delivered)))
-    };
-    index.into_iter().map(file).collect()
-}
-
 /// Failing the files in force, some older model that the folder's can be judged by. Its forecast has no
 /// date, and so is never used.
-fn last_good(folder: &dyn Disk, state: &dyn Disk) -> Option<Files> {
+fn last_good(folder: &dyn Disk, state: &Path) -> Option<Files> {
     let format = Format {
         name: "last good inputs",
         version: 1,
     };
     let beside: Option<BTreeMap<String, Vec<u8>>> = format.load(folder, LAST_GOOD).ok().flatten();
-    let beside = beside.map(|all| all.into_iter().map(|it| (it.0, it.1.into())).collect());
-    let outdated = || {
-        Some(
-            in_force(state, INDEXES[1])?
-                .into_iter()
-                .map(|it| (it.0, it.1.bytes))
-                .collect(),
-        )
-    };
-    let files: Vec<(String, std::sync::Arc<[u8]>)> = beside.or_else(outdated)?;
-    let model = files.into_iter().filter(|it| is_noted(&it.0));
-    Some(
-        model
-            .map(|it| (it.0, File::new(it.1, UNIX_EPOCH)))
-            .collect(),
-    )
+    let file = |(name, bytes): (String, Vec<u8>)| (name, File::new(bytes.into(), UNIX_EPOCH));
+    let beside = beside.map(|all| all.into_iter().map(file).collect());
+    let mut files: Files = beside.or_else(|| earlier::outdated(state))?;
+    files.retain(|name, _| is_noted(name));
+    files.values_mut().for_each(|it| it.delivered = UNIX_EPOCH);
+    Some(files)
 }
 
 struct Reading<'a> {
@@ -195,8 +155,7 @@ pub fn read(folder: &dyn Disk, config: &Config, around: &Surroundings) -> First 
     // A standby is upgraded with an empty folder, and is filled by the other copy.
     let settings = reading.plain(AreaFiles::SETTINGS);
     let is_emptied = settings.is_none() && around.other.is_some();
-    let earlier =
-        || in_force(&*around.disk, INDEXES[0]).or_else(|| last_good(folder, &*around.disk));
+    let earlier = || earlier::in_force(&config.state).or_else(|| last_good(folder, &config.state));
     let earlier = (!is_emptied).then(earlier).flatten().unwrap_or_default();
     let network = |it: Option<&File>| AreaFiles::network_file(&it?.bytes).ok();
     let [new, old] = [settings.as_ref(), earlier.get(AreaFiles::SETTINGS)].map(network);
@@ -219,14 +178,9 @@ pub fn read(folder: &dyn Disk, config: &Config, around: &Surroundings) -> First 
 impl Station {
     /// Once `kept` has it all, so that a folder which is made anew isn't judged by it. It blocks.
     pub(super) fn remove_earlier_inputs(&self) {
-        let state = &self.around.disk;
-        let stored = state.list(IN_FORCE).unwrap_or_default();
-        // An index must not outlast its files. Whatever stays is removed at the next start.
-        for name in stored.iter().rev() {
-            state.remove(&format!("{IN_FORCE}/{name}")).ok();
-        }
+        earlier::remove(&self.config.state);
         let is_link = |it: &String| it.starts_with(".profiles.csv.seen");
-        for disk in [state, self.kept.disk()] {
+        for disk in [&self.around.disk, self.kept.disk()] {
             for name in disk
                 .list("")
                 .unwrap_or_default()

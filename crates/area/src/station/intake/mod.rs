@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use documents::{Document, Holdings, Id, Inlet, Kept, Troubles};
+use documents::{Document, Holdings, Id, Inlet, Kept, Revision, Troubles};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -38,6 +38,8 @@ pub(super) struct Intake {
     inlet: Arc<Inlet>,
     /// Whether the folder has been looked at. Until then it may have news from a stop.
     has_looked: AtomicBool,
+    /// The revision that a plain `meter.csv` was given, until it is vetted.
+    plain_meter: Mutex<Option<Revision>>,
     /// Changes after each hearing.
     heard: watch::Sender<()>,
 }
@@ -63,6 +65,7 @@ impl Intake {
             bench: bench.into(),
             inlet: Inlet::new(kept, Arc::new(answers::Desk(station))),
             has_looked: false.into(),
+            plain_meter: Mutex::default(),
             heard: watch::Sender::default(),
         }
     }

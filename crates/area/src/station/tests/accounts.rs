@@ -22,7 +22,7 @@ async fn rows_that_can_be_neither_replaced_nor_removed_stay_booked() {
         plant.forecast(-1);
         plant.rig.guard();
         if restarts {
-            plant.kill_and_restart();
+            plant.restart();
         }
         plant.go_to(0, 9.0);
         assert!(plant.rig.status().fault.is_some() && given(&plant, 0) == 1.0);
@@ -117,7 +117,7 @@ fn a_reading_from_before_the_news_of_a_switch_does_not_count() {
     for believed in [None, Some(1.0)] {
         assert_eq!(plant.believed("b"), believed);
         plant.wait(Duration::from_secs(20));
-        plant.kill_and_restart();
+        plant.restart();
         assert_eq!(plant.believed("b"), believed);
         plant.read();
     }
@@ -183,7 +183,7 @@ async fn a_passed_period_keeps_a_battery_whose_next_row_is_bad() {
 async fn sealed() -> Plant {
     let mut plant = draining([1.0; 2]).await;
     fs::create_dir(plant.rig.station.config.state.join("memory")).unwrap();
-    plant.kill_and_restart();
+    plant.restart();
     plant.go_to(0, 1.0);
     plant
 }
@@ -248,7 +248,7 @@ async fn the_seal_spares_no_stop_in_which_other_outputs_may_have_stood() {
             _ => {}
         }
         plant.registry.incarnation += 1;
-        plant.kill_and_restart();
+        plant.restart();
         assert!(plant.believed("a").is_some(), "{cause}");
         assert_bounds(&plant);
     }

@@ -117,26 +117,11 @@ async fn a_loss_that_a_fast_clock_dated_holds_up_no_reading() {
 async fn a_reading_that_came_while_it_was_down_is_judged_as_of_then() {
     for (minute, is_known) in [(3.0, true), (11.0, false)] {
         let mut plant = draining([1.0; 2]).await;
-        plant.rig.inbox.sync().unwrap();
-        // The folder is another, since the last process still watches its own.
-        let mut config = plant.rig.station.config.clone();
-        config.folder = config.folder.join("moved");
-        fs::create_dir(&config.folder).unwrap();
-        for name in [
-            "area.toml",
-            "network.m",
-            "devices.csv",
-            "profiles.csv",
-            "meter.csv",
-        ] {
-            fs::write(config.folder.join(name), plant.rig.read(name)).unwrap();
-        }
-        let file = config.folder.join("charge.csv");
-        fs::write(&file, format!("time,id,mwh\n{},a,0.9", at(0, minute))).unwrap();
+        let text = format!("time,id,mwh\n{},a,0.9", at(0, minute));
         let came = SystemTime::now() - Duration::from_mins(9);
-        fs::File::open(file).unwrap().set_modified(came).unwrap();
+        (plant.rig).keep(plant.rig.next_name("charge.csv"), &text, came);
         plant.run_unwatched(at(0, 12.0));
-        plant.start_with(&config);
+        plant.start();
         assert_eq!(plant.believed("a").is_some(), is_known);
     }
 }
@@ -148,10 +133,7 @@ fn a_meter_is_judged_by_the_corrected_clock_while_cycles_are_held_up() {
     plant.set_clock_ahead(-10.0);
     plant.rig.compare_clocks();
     let text = format!("time,p_mw,q_mvar\n{},1,0", at(2, 0.1));
-    assert_eq!(
-        plant.rig.inbox.deliver("meter.csv", text.as_bytes()),
-        Ok(())
-    );
+    assert_eq!(plant.rig.send("meter.csv", &text), Ok(()));
 }
 
 #[tokio::test]

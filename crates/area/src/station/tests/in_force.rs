@@ -37,13 +37,13 @@ fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
     for (name, text, lasts) in bad {
         let mut rig = Rig::with_readings();
         rig.put("outages.csv", "id\nfarm");
-        let (digest, before) = (rig.digest().unwrap(), rig.inbox.snapshot());
-        let sent = rig.inbox.deliver(name, text.as_bytes());
+        let (digest, before) = (rig.digest().unwrap(), rig.in_force());
+        let sent = rig.send(name, &text);
         assert!(sent.is_err(), "{name}: {text}");
         rig.put(name, &text);
         for _ in 0..2 {
             assert_eq!(rig.digest().ok(), lasts.then_some(digest), "{name}: {text}");
-            let snapshot = rig.inbox.snapshot();
+            let snapshot = rig.in_force();
             assert!(snapshot.refused.contains_key(name), "{name}: {text}");
             // Their times too, so that no age is refreshed.
             assert_eq!(snapshot.files, before.files, "{name}: {text}");
@@ -54,29 +54,23 @@ fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
 }
 
 #[test]
-fn a_late_retry_of_a_meter_reading_is_refused_and_a_correction_is_taken() {
+fn a_late_retry_of_a_plain_meter_file_is_refused_and_a_correction_is_taken() {
     let mut plant = super::plant::Plant::new([1.0; 2], [0.0; 2]);
     let send = |plant: &super::plant::Plant, minute, p_mw| {
         let text = format!("time,p_mw,q_mvar\n{},{p_mw},0", super::plant::at(0, minute));
-        let is_taken = plant
-            .rig
-            .inbox
-            .deliver("meter.csv", text.as_bytes())
-            .is_ok();
-        plant.rig.put("meter.csv", &text);
+        let is_taken = plant.rig.send("meter.csv", &text).is_ok();
         let declared = plant.rig.station.metered(&plant.registry).unwrap().base[0];
-        assert_eq!(is_taken, declared == p_mw);
+        assert_eq!(is_taken, declared == p_mw, "{minute}");
         is_taken
     };
-    assert!(send(&plant, -5.9, 1.1) && !send(&plant, -20.0, 1.2));
-    plant.rig.inbox.sync().unwrap();
+    assert!(send(&plant, -5.9, 1.1) && !send(&plant, -20.0, 1.2) && send(&plant, -5.9, 1.15));
     plant.restart();
     assert!(!send(&plant, -20.0, 1.2));
     // A date that is yet to come can't stick, even where cycles are far enough ahead for it to count.
     assert!(!send(&plant, 5.0, 1.3));
     plant.registry.start += PERIOD * 2;
     plant.study();
-    assert!(send(&plant, 6.0, 1.3) && send(&plant, -6.0, 1.4));
+    assert!(send(&plant, 6.0, 1.3) && send(&plant, -5.8, 1.4));
 }
 
 #[test]
@@ -85,9 +79,7 @@ fn a_reading_for_a_cycle_that_is_ahead_of_the_clock_is_taken_before_the_registry
     let rig = Rig::new();
     let meter = METER.replace("2027", "2061");
     rig.put("meter.csv", &meter);
-    let sent = rig
-        .inbox
-        .deliver("meter.csv", meter.replace("11:55", "11:56").as_bytes());
+    let sent = rig.send("meter.csv", &meter.replace("11:55", "11:56"));
     assert_eq!(sent, Ok(()));
 }
 
@@ -97,33 +89,83 @@ fn a_forecast_that_came_early_is_taken_when_its_cycle_does() {
     rig.digest().unwrap();
     let later = forecast([0.5; 20]).replace(&format!("{},0.5\n", start()), "");
     rig.put("profiles.csv", &later);
-    assert!(!rig.inbox.snapshot().refused.is_empty());
+    assert!(!rig.in_force().refused.is_empty());
     let case = rig.study(&setting(1)).study.unwrap().day;
     assert_eq!(case.area.forecast.start, start() + PERIOD);
 }
 
 #[test]
-fn a_list_that_is_misnamed_or_gone_leaves_nothing_to_certify() {
-    for (name, other, is_known_anew) in [
-        ("devices.csv", "Devices.csv", true),
-        ("devices.csv", "elsewhere", false),
-        ("outages.csv", "Outage.csv.txt", true),
+fn a_plain_or_misnamed_list_in_the_folder_leaves_nothing_to_certify_until_it_goes() {
+    for (name, other, advice) in [
+        ("outages.csv", "outages.csv", "flexgate deliver"),
+        ("devices.csv", "Devices.csv", "seems to be meant as"),
+        ("outages.csv", "Outage.csv.txt", "seems to be meant as"),
     ] {
         let mut rig = Rig::with_readings();
-        rig.put("outages.csv", "id");
-        let path = |name| rig.folder.path().join(name);
-        fs::rename(path(name), path(other)).unwrap();
-        rig.inbox.scan();
-        for _ in 0..2 {
-            assert!(rig.digest().unwrap_err().starts_with(name));
-            rig.restart();
+        let (before, path) = (rig.digest(), rig.folder.path().join(other));
+        fs::write(&path, "id\nfarm").unwrap();
+        for loses_state in [false, true] {
+            let mut config = rig.station.config.clone();
+            config.state.extend(loses_state.then_some("new"));
+            rig.restart_with(&config);
+            assert!(rig.digest().unwrap_err().contains(advice), "{other}");
+            assert!(rig.status().refused.contains_key(name));
         }
-        let mut config = rig.station.config.clone();
-        config.state = rig.folder.path().join("new state");
-        rig.restart_with(&config);
-        let study = rig.study(&setting(0)).study;
-        assert_eq!(study.is_err(), is_known_anew);
+        fs::remove_file(path).unwrap();
+        take_in(&rig.station);
+        assert_eq!(rig.digest(), before);
     }
+}
+
+#[test]
+fn a_document_that_is_gone_from_kept_leaves_nothing_to_certify() {
+    let mut rig = Rig::with_readings();
+    rig.put("outages.csv", "id\nfarm");
+    let before = rig.digest();
+    let kept = rig.folder.path().join("kept").read_dir().unwrap().flatten();
+    let is_list = |it: &fs::DirEntry| it.file_name().to_string_lossy().starts_with("outages");
+    (kept.filter(is_list)).for_each(|it| fs::remove_file(it.path()).unwrap());
+    rig.restart();
+    assert!(rig.digest().unwrap_err().contains("damaged or gone"));
+    rig.put("outages.csv", "id\nfarm");
+    take_in(&rig.station);
+    assert_eq!(rig.digest(), before);
+}
+
+#[test]
+fn first_files_are_mended_in_place_and_only_then_moved() {
+    let mut rig = Rig::new();
+    let mut config = rig.station.config.clone();
+    config.folder.push("another");
+    fs::create_dir(&config.folder).unwrap();
+    let path = |name: &str| config.folder.join(name);
+    for name in ["area.toml", "network.m", "profiles.csv"] {
+        fs::write(path(name), rig.read(name)).unwrap();
+    }
+    for (name, text) in [
+        ("meter.csv", METER),
+        ("charge.csv", CHARGE),
+        ("Devices.csv", "oops"),
+    ] {
+        fs::write(path(name), text).unwrap();
+    }
+    rig.restart_with(&config);
+    assert!(
+        rig.digest()
+            .unwrap_err()
+            .contains("Devices.csv is named like it")
+    );
+    fs::rename(path("Devices.csv"), path("devices.csv")).unwrap();
+    take_in(&rig.station);
+    assert!(rig.digest().unwrap_err().starts_with("devices.csv"));
+    assert_eq!(rig.station.metered(&setting(0)).unwrap().base[0], -1.5);
+    fs::write(path("devices.csv"), DEVICES).unwrap();
+    // One look might find a copy under way.
+    for is_moved in [false, true] {
+        take_in(&rig.station);
+        assert_eq!(path("area.toml").exists(), !is_moved);
+    }
+    assert_eq!(rig.digest(), Rig::with_readings().digest());
 }
 
 #[test]
@@ -132,7 +174,7 @@ fn a_forecast_cannot_lose_the_column_that_the_loads_follow() {
     let with_load = forecast([1.0; 20]).replace('\n', ",1.4\n");
     let send = |column| {
         let text = with_load.replacen("1.4", column, 1);
-        rig.inbox.deliver("profiles.csv", text.as_bytes())
+        rig.send("profiles.csv", &text)
     };
     assert_eq!(send("load"), Ok(()));
     assert!(send("load_pu").unwrap_err().contains("no column load"));
@@ -144,20 +186,21 @@ fn settings_that_are_sent_may_name_another_network() {
     let before = rig.digest().unwrap();
     rig.put("winter.m", &NETWORK.replace("1 0.5 0", "1 0.7 0"));
     let settings = rig.read("area.toml").replace("network.m", "winter.m");
-    let sent = rig.inbox.deliver("area.toml", settings.as_bytes());
+    let sent = rig.send("area.toml", &settings);
     assert_eq!(sent, Ok(()));
     assert_ne!(rig.digest().unwrap(), before);
 }
 
 #[test]
-fn the_meter_counts_though_no_forecast_has_ever_been_good() {
+fn the_last_good_inputs_outlast_the_state() {
     let mut rig = Rig::with_readings();
+    let before = rig.digest();
     rig.put("profiles.csv", "time,s");
     let mut config = rig.station.config.clone();
     config.state = rig.folder.path().join("new state");
     rig.restart_with(&config);
-    assert!(rig.study(&setting(0)).study.is_err());
-    assert_eq!(rig.station.metered(&setting(0)).unwrap().base[0], -1.5);
+    assert_eq!(rig.digest(), before);
+    assert!(rig.status().refused.contains_key("profiles.csv"));
 }
 
 #[test]
@@ -171,13 +214,15 @@ fn a_tolerance_that_summarize_refuses_is_refused() {
 }
 
 #[test]
-fn its_own_receipt_for_a_tie_that_is_gone_stops_nothing() {
-    let rig = Rig::with_readings();
-    let before = rig.digest().unwrap();
-    rig.put(
-        "ties.saved.csv",
+fn a_switch_of_a_tie_that_has_left_the_config_file_stops_nothing() {
+    let mut rig = Rig::with_readings();
+    let (before, text) = (
+        rig.digest().unwrap(),
         "time,tie,feeder\n2027-06-01T11:00:00Z,k,b",
     );
+    let id = rig.keep(rig.next_name("ties.csv"), text, SystemTime::now());
+    finish(rig.station.kept.accept(vec![id])).unwrap();
+    rig.restart();
     assert_eq!(rig.digest(), Ok(before));
     assert!(!rig.station.step(|it| it.awaits_switch(&setting(0))));
 }
@@ -206,7 +251,7 @@ fn a_lone_meter_row_that_is_ahead_counts_only_where_the_cycles_are_too() {
         plant.study();
         let text = format!("time,p_mw,q_mvar\n{},0.4,0", at(0, 9.0));
         let station = &plant.rig.station;
-        let outcome = plant.rig.inbox.deliver("meter.csv", text.as_bytes());
+        let outcome = plant.rig.send("meter.csv", &text);
         assert_eq!(outcome.is_ok(), counts, "{period}: {outcome:?}");
         let p_mw = station.metered(&plant.registry).unwrap().base[0];
         assert_eq!(p_mw == 0.4, counts);
@@ -214,13 +259,13 @@ fn a_lone_meter_row_that_is_ahead_counts_only_where_the_cycles_are_too() {
 }
 
 #[test]
-fn a_late_retry_of_a_meter_reading_is_refused_while_the_cycles_are_held_up_too() {
+fn a_late_retry_of_a_plain_meter_file_is_refused_while_the_cycles_are_held_up_too() {
     use super::plant::{Plant, at};
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);
     plant.run_unwatched(at(1, 5.0));
     let send = |minute| {
         let text = format!("time,p_mw,q_mvar\n{},1,0", at(1, minute));
-        (plant.rig.inbox).deliver("meter.csv", text.as_bytes())
+        plant.rig.send("meter.csv", &text)
     };
     assert!(send(5.0).is_ok() && send(3.0).is_err());
 }

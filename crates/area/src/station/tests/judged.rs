@@ -14,7 +14,7 @@ async fn a_roll_of_the_forecast_undoes_no_real_change() {
         plant.go_to(0, 6.0);
         plant.forecast(1);
         assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, expected));
-        plant.kill_and_restart();
+        plant.restart();
         assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, expected));
     }
 }
@@ -153,7 +153,7 @@ async fn a_schedule_is_verified_though_its_row_was_dropped_and_a_load_restated()
     plant.study();
     plant.forecast(1);
     assert_eq!(plant.receive(schedule).await, Verdict::Passed);
-    plant.kill_and_restart();
+    plant.restart();
     assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, 1.0));
 }
 

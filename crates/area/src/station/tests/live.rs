@@ -181,7 +181,7 @@ async fn a_forecast_that_rolls_on_before_the_verification_costs_nothing() {
         let schedule = plant.summary(1.5).await;
         plant.study();
         plant.forecast(1);
-        assert!(plant.rig.inbox.snapshot().refused.is_empty());
+        assert!(plant.rig.in_force().refused.is_empty());
         if is_restarted {
             plant.start();
         }
@@ -402,24 +402,11 @@ async fn a_dropped_row_keeps_its_megawatts_when_its_load_is_restated() {
         plant.go_to(0, 1.0);
         plant.forecast(1);
         assert_eq!(plant.rig.guard(), None);
-        plant.rig.inbox.sync().unwrap();
         let devices = (plant.rig.read("devices.csv")).replace("load,1,", "load,0.5,");
-        // The folder is another, since the last process still watches its own.
-        let mut config = plant.rig.station.config.clone();
         if is_down {
-            config.folder = config.folder.join("moved");
-            fs::create_dir(&config.folder).unwrap();
-            for name in [
-                "area.toml",
-                "network.m",
-                "profiles.csv",
-                "meter.csv",
-                "charge.csv",
-            ] {
-                fs::write(config.folder.join(name), plant.rig.read(name)).unwrap();
-            }
-            fs::write(config.folder.join("devices.csv"), devices).unwrap();
-            plant.start_with(&config);
+            let name = plant.rig.next_name("devices.csv");
+            plant.rig.keep(name, &devices, SystemTime::now());
+            plant.start();
             plant.study();
         } else {
             plant.rig.put("devices.csv", &devices);

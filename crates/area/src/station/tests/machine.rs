@@ -1,6 +1,9 @@
 //! A machine on which nothing happens unless a test makes it: no time passes, and no job is done.
 
+use std::sync::LazyLock;
+
 use jiff::SignedDuration;
+use tokio::runtime::Runtime;
 
 use super::*;
 
@@ -13,16 +16,30 @@ pub struct Machine {
     pub boots: u32,
     /// From then on its other clocks run too, as the one that stamps files always does.
     pub runs_since: Option<SystemTime>,
-    /// Whether its inbox looks at the folder unasked.
-    pub watches: bool,
 }
 
 pub struct Process {
     pub station: Arc<Station>,
-    pub inbox: Arc<Inbox<Reader>>,
     jobs: Mutex<Jobs>,
     /// While searches are held up, those that have been ordered.
     held_up: Mutex<Option<Vec<Job>>>,
+}
+
+/// Waits for work that needs a runtime, whether or not the test has one.
+pub fn finish<T: Send>(work: impl Future<Output = T> + Send) -> T {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
+    let done = std::thread::scope(|scope| scope.spawn(|| RUNTIME.block_on(work)).join());
+    done.unwrap()
+}
+
+/// Looks at the folder, judges what is kept, and saves the verdicts.
+pub fn take_in(station: &Arc<Station>) {
+    finish(async {
+        station.take_in().await;
+        // A test may have broken the disk.
+        station.save_verdicts().await.ok();
+    });
+    station.step(|_| ());
 }
 
 impl Machine {
@@ -48,16 +65,12 @@ impl Machine {
             memory: Some(config.state.join("memory")),
             ..Surroundings::real(config).unwrap()
         };
-        let open = if self.watches {
-            Inbox::open
-        } else {
-            Inbox::unwatched
-        };
-        let open = |reader| open(&config.folder, &config.state, reader);
-        let (station, jobs, inbox) = Station::new("a", config, around, open);
+        let folder = Arc::new(RealDisk::open(&config.folder).unwrap());
+        let kept = finish(Kept::open(folder)).unwrap();
+        let (station, jobs) = Station::new("a", config, around, kept);
+        take_in(&station);
         Process {
             station,
-            inbox,
             jobs: jobs.into(),
             held_up: Mutex::default(),
         }

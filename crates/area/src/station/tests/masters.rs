@@ -43,7 +43,7 @@ async fn a_restart_forgets_no_lost_master_whatever_other_gateways_say() {
         let mut plant = Plant::under_control().await;
         plant.idle_until(1.5);
         plant.idle_until(2.4);
-        plant.kill_and_restart();
+        plant.restart();
         plant.look("other", has_outputs, false);
         plant.idle_until(9.0);
         assert_bounds(&plant);
@@ -55,7 +55,7 @@ async fn a_master_that_returns_with_a_restart_leaves_all_of_its_absence_booked()
     let mut plant = Plant::under_control().await;
     plant.idle_until(1.1);
     plant.idle_until(2.0);
-    plant.kill_and_restart();
+    plant.restart();
     plant.look("g", true, true);
     assert!(plant.has_gap_after(1.99));
 }
@@ -64,7 +64,7 @@ async fn a_master_that_returns_with_a_restart_leaves_all_of_its_absence_booked()
 async fn the_registry_tells_a_wiped_area_that_it_had_a_master() {
     let mut plant = Plant::under_control().await;
     let carriers = |plant: &Plant| plant.rig.station.step(|it| it.record()).carriers;
-    let mut witnessed = state::Witnessed::new();
+    let mut witnessed = state::Witnessed::default();
     witnessed.carriers = carriers(&plant);
     let witnessed = state::Witnessed::decode(&witnessed.only_points().encode());
     plant.lose_state();
@@ -81,7 +81,7 @@ async fn a_restart_costs_no_gap_if_the_master_stays_or_the_plant_has_gone_back_t
     for stays in [true, false] {
         let mut plant = Plant::under_control().await;
         plant.look("g", stays, stays);
-        plant.kill_and_restart();
+        plant.restart();
         for _ in 0..10 {
             plant.wait(Duration::from_secs(1));
             if stays {

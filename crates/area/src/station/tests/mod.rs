@@ -4,28 +4,27 @@ mod accounts;
 mod band;
 mod clocks;
 mod coarse;
+mod documents_in_any_order;
 mod failed;
 mod following;
-mod histories;
 mod in_force;
 mod judged;
 mod live;
-mod losses;
 mod machine;
 mod margins;
 mod masters;
 mod networks;
-mod pair;
 mod plant;
 mod proofs;
+mod queues;
 mod random;
 mod readings;
 mod remembered;
 mod restarts;
-mod returns;
 mod searches;
 mod switchyard;
 mod unknown;
+mod upgrades;
 mod wire;
 
 use std::cell::Cell;
@@ -33,6 +32,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, SystemTime};
 
+use documents::{Answer, Document, Name, Revision};
 use grid::{AreaFiles, PERIOD};
 use jiff::Timestamp;
 use ledger::{Verdict, Verification};
@@ -41,12 +41,12 @@ use summary::{Basis, Costs, Delivery, Digest, FallbackReason, Header, Part, Qual
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 
-use machine::{Machine, Process};
+use machine::{Machine, Process, finish, take_in};
 
 use super::state::PATIENCE;
 use super::*;
 use crate::Alarm;
-use crate::agent::{Input, Pass, Proof, Site};
+use crate::agent::{Input, Pass, Proof, Setting, Site};
 use crate::turns::Urgency;
 
 const NETWORK: &str = "mpc.version = '2'; mpc.baseMVA = 10;
@@ -123,7 +123,6 @@ impl Rig {
             other: None,
             boots: 0,
             runs_since: None,
-            watches: true,
         };
         let process = machine.start(&config);
         let rig = Self {
@@ -153,19 +152,65 @@ impl Rig {
         (rig, case)
     }
 
-    fn put(&self, name: &str, text: &str) {
-        let draft = self.folder.path().join("draft");
-        fs::write(&draft, text).unwrap();
-        fs::rename(draft, self.folder.path().join(name)).unwrap();
-        self.inbox.scan();
+    /// The name that a file's feed gives it next.
+    fn next_name(&self, file: &str) -> Name {
+        let last = self.station.kept.holdings().highest(file);
+        Name::new(
+            file,
+            Revision::numbered(last.unwrap_or_default().number + 1),
+        )
+    }
+
+    /// Keeps it unjudged, as the folder does. A stopped area finds it at its start.
+    fn keep(&self, name: Name, text: &str, arrived: SystemTime) -> documents::Id {
+        let document = Document::new(name, text.as_bytes(), arrived);
+        finish(self.station.kept.keep(vec![document.clone()])).unwrap();
+        document.id
+    }
+
+    /// Delivers the next revision of a file.
+    fn put(&self, file: &str, text: &str) {
+        self.put_as(&self.next_name(file).to_string(), text);
+    }
+
+    fn put_as(&self, name: &str, text: &str) {
+        self.keep(name.parse().unwrap(), text, SystemTime::now());
+        self.station.judge();
+        finish(self.station.save_verdicts()).ok();
+    }
+
+    /// Sends it as the API does. The name may be plain. Nothing notes it, so the best answer may be 202.
+    fn send(&self, name: &str, text: &str) -> Result<(), String> {
+        let (inlet, file) = (self.station.inlet(), (name.into(), text.as_bytes().into()));
+        let (mut kept, before) = (self.station.kept.watch(), self.station.kept.holdings());
+        let answer = finish(async {
+            tokio::select! {
+                biased;
+                mut answers = inlet.send(vec![file]) => answers.pop(),
+                _ = kept.wait_for(|it| it.documents().any(|it| !before.knows(&it.id))) => None,
+            }
+        });
+        take_in(&self.station);
+        match answer {
+            None | Some(Answer::Accepted | Answer::Pending(_)) => Ok(()),
+            Some(refusal) => Err(refusal.to_string()),
+        }
+    }
+
+    fn in_force(&self) -> Current {
+        self.station.step(State::revision)
     }
 
     fn digest(&self) -> Result<Digest, String> {
         self.study(&setting(0)).study.map(|it| it.digest)
     }
 
+    /// The last delivery of an input, or any other file.
     fn read(&self, name: &str) -> String {
-        fs::read_to_string(self.folder.path().join(name)).unwrap()
+        match self.station.kept.holdings().of(name).next_back() {
+            Some(highest) => String::from_utf8_lossy(&highest.bytes).into(),
+            None => fs::read_to_string(self.folder.path().join(name)).unwrap(),
+        }
     }
 
     /// Without what these small files leave open.
@@ -178,7 +223,6 @@ impl Rig {
     }
 
     fn restart(&mut self) {
-        self.inbox.sync().ok();
         self.restart_with(&self.station.config.clone());
     }
 
@@ -264,7 +308,7 @@ fn only_input_that_changes_the_periods_changes_the_study() {
     rig.put("meter.csv", &METER.replace("-1.5", "-1.4"));
     rig.put("charge.csv", "time,id\n");
     assert_eq!(rig.digest(), Ok(first));
-    assert!(rig.inbox.snapshot().refused["charge.csv"].contains("mwh"));
+    assert!(rig.in_force().refused["charge.csv"].contains("mwh"));
 
     rig.put("outages.csv", "id\nfarm");
     assert_ne!(rig.digest().unwrap(), first);
@@ -274,12 +318,14 @@ fn only_input_that_changes_the_periods_changes_the_study() {
 
 #[test]
 fn an_old_input_leaves_nothing_to_certify() {
-    let rig = Rig::with_readings();
-    let meter = fs::File::open(rig.folder.path().join("meter.csv")).unwrap();
-    meter
-        .set_modified(SystemTime::now() - Duration::from_hours(1))
-        .unwrap();
+    let rig = Rig::new();
+    let came = SystemTime::now() - Duration::from_hours(1);
+    rig.keep(rig.next_name("meter.csv"), METER, came);
     rig.put("charge.csv", CHARGE);
+    assert!(rig.digest().unwrap_err().contains("meter.csv is older"));
+    // Neither a retry nor a correction of an earlier date freshens it.
+    rig.put_as("meter@1.csv", METER);
+    rig.put("meter.csv", &METER.replace("11:55", "11:40"));
     assert!(rig.digest().unwrap_err().contains("meter.csv is older"));
     rig.put("meter.csv", METER);
     assert!(rig.digest().is_ok());

@@ -120,7 +120,6 @@ fn nor_does_a_restart_with_a_tie_that_the_saved_network_lacks() {
     let [then, now] = named(&plant);
     plant.rig.put("network.m", &then);
     assert_eq!(cause(&plant), "");
-    plant.rig.inbox.sync().unwrap();
     let longer = now + "mpc.branch(3, :) = [1 3 0.001 0.001 0 1 0 0 0 0 0 -360 360];";
     plant.rig.put("network.m", &longer);
     let mut config = plant.rig.station.config.clone();
@@ -130,7 +129,7 @@ fn nor_does_a_restart_with_a_tie_that_the_saved_network_lacks() {
 }
 
 #[test]
-fn the_inbox_itself_refuses_a_network_that_moves_a_switched_row() {
+fn the_judge_itself_refuses_a_network_that_moves_a_switched_row() {
     let plant = Plant::new([1.0; 2], [0.0; 2]);
     plant.rig.put("switching.csv", "branch,closed\n2,1");
     plant.rig.put("network.m", &with_a_row_before(&plant));

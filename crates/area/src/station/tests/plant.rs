@@ -77,8 +77,6 @@ impl Plant {
             &format!("time,p_mw,q_mvar\n{},1,0", plant.now()),
         );
         plant.read();
-        // Otherwise the start may find the rig's own farm saved, and take this one for a restatement.
-        plant.rig.inbox.sync().unwrap();
         // No file is delivered again only to keep it young.
         let mut config = plant.rig.station.config.clone();
         let [forecast_s, meter_s, charge_s] = [u64::MAX; 3];
@@ -143,7 +141,6 @@ impl Plant {
             tie: "k".into(),
             branch: 2.into(),
         }];
-        self.rig.inbox.sync().unwrap();
         self.start_with(&config);
         self.registry.feeders = [("k".into(), "a".into())].into();
         let tie = ledger::Tie {
@@ -159,7 +156,6 @@ impl Plant {
         self.registry.ties = [("k".into(), tie)].into();
     }
 
-    /// The state goes in one step, since the last process's threads may still be saving into it.
     pub fn lose_state(&self) {
         let aside = tempfile::tempdir_in(&self.rig.folder).unwrap();
         fs::rename(
@@ -202,13 +198,16 @@ impl Plant {
 
     /// Delivers the rows from period `first` on.
     pub fn forecast(&self, first: i32) {
+        self.rig.put("profiles.csv", &self.forecast_from(first));
+    }
+
+    pub fn forecast_from(&self, first: i32) -> String {
         let row = |period| {
             let [mill, sun] = self.figures(period);
             format!("{},{mill},{sun}\n", at(period, 0.0))
         };
         let rows = String::from_iter((first..ROWS).map(row));
-        self.rig
-            .put("profiles.csv", &format!("time,mill,sun\n{rows}"));
+        format!("time,mill,sun\n{rows}")
     }
 
     pub fn read(&self) {

@@ -85,7 +85,7 @@ fn a_gauge_just_past_full_is_full_and_a_file_in_kwh_is_refused() {
         "charge.csv",
         &format!("{CHARGE}e3\n2027-06-01T11:55:00Z,barn,900"),
     );
-    assert!(rig.inbox.snapshot().refused["charge.csv"].contains("outside its range"));
+    assert!(rig.in_force().refused["charge.csv"].contains("outside its range"));
 }
 
 #[tokio::test]
@@ -129,12 +129,12 @@ fn a_wrong_meter_row_is_refused_and_the_next_right_one_wins() {
     let metered = |rows: &str| {
         rig.put("meter.csv", &format!("time,p_mw,q_mvar\n{rows}"));
         let fallback = rig.station.metered(&setting(0)).map(|it| it.base[0]);
-        let refused = rig.inbox.snapshot().refused.get("meter.csv").cloned();
+        let refused = rig.in_force().refused.get("meter.csv").cloned();
         (fallback, refused.unwrap_or_default())
     };
     let wrong = [
         ("2072-06-01T11:55:00Z,1,0", "in the future"),
-        ("2007-06-01T11:55:00Z,1,0", "over 2 hours"),
+        ("2007-06-01T11:55:00Z,1,0", "too long ago"),
         ("2027-06-01T11:56:00Z,-1500,0", "is it in kW?"),
     ];
     rig.digest().unwrap();
@@ -150,7 +150,7 @@ fn a_wrong_meter_row_is_refused_and_the_next_right_one_wins() {
             (Some(-1.4), "".into())
         );
     }
-    let both = metered("2072-06-01T11:55:00Z,1,0\n2027-06-01T11:50:00Z,-1.3,0");
+    let both = metered("2072-06-01T11:55:00Z,1,0\n2027-06-01T11:57:00Z,-1.3,0");
     assert_eq!(both.0, Some(-1.3));
     // A stuck meter's row grows old like any other.
     assert_eq!(rig.station.metered(&setting(9)), None);
@@ -191,17 +191,13 @@ fn two_bad_files_do_not_take_a_good_one_with_them() {
         ("charge.csv", "time,i"),
         ("profiles.csv", &forecast([0.5; 4])),
     ];
-    let (folder, aside) = (rig.folder.path(), tempfile::tempdir().unwrap());
     for (name, text) in files {
-        fs::write(aside.path().join(name), text).unwrap();
+        rig.keep(rig.next_name(name), text, SystemTime::now());
     }
-    for (name, _) in files {
-        fs::rename(aside.path().join(name), folder.join(name)).unwrap();
-    }
-    rig.inbox.scan();
+    take_in(&rig.station);
     assert_ne!(rig.digest().unwrap(), before);
     for _ in 0..2 {
-        let refused = rig.inbox.snapshot().refused.clone();
+        let refused = rig.in_force().refused.clone();
         assert_eq!(Vec::from_iter(refused.keys()), ["charge.csv", "meter.csv"]);
         assert!(refused.iter().all(|(name, cause)| cause.starts_with(name)));
         rig.restart();
@@ -209,19 +205,15 @@ fn two_bad_files_do_not_take_a_good_one_with_them() {
 }
 
 #[test]
-fn a_file_stamped_in_the_future_ages_from_its_arrival() {
+fn a_document_that_a_fast_clock_dated_does_not_stay_young() {
     let mut rig = Rig::with_readings();
-    let meter = fs::File::open(rig.folder.path().join("meter.csv")).unwrap();
     let ahead = SystemTime::now() + Duration::from_mins(20);
-    meter.set_modified(ahead).unwrap();
+    rig.keep(rig.next_name("meter.csv"), METER, ahead);
     let mut config = rig.station.config.clone();
-    config.max_age.meter_s = 1;
-    std::thread::sleep(Duration::from_millis(1100));
+    config.max_age.meter_s = 600;
     rig.restart_with(&config);
     let study = rig.study(&setting(0)).study;
     assert!(study.err().unwrap().contains("meter.csv is older"));
-    rig.put("charge.csv", CHARGE);
-    assert!(rig.inbox.snapshot().files["meter.csv"].delivered <= SystemTime::now());
 }
 
 #[test]
@@ -297,7 +289,7 @@ fn an_outage_above_the_header_is_refused_and_a_title_is_not() {
     let rig = Rig::with_readings();
     for (text, is_refused) in [("Outages\nid\nshed", false), ("farm\nid\nshed", true)] {
         rig.put("outages.csv", text);
-        let refused = &rig.inbox.snapshot().refused;
+        let refused = &rig.in_force().refused;
         assert_eq!(refused.contains_key("outages.csv"), is_refused, "{text}");
     }
 }

@@ -15,12 +15,6 @@ impl Plant {
         let devices = self.rig.read("devices.csv");
         self.rig.put("devices.csv", &format!("{devices}\n{row}"));
     }
-
-    /// The inputs reach the disk, and nothing else does.
-    pub fn kill_and_restart(&mut self) {
-        self.rig.inbox.sync().unwrap();
-        self.restart();
-    }
 }
 
 #[tokio::test]
@@ -34,7 +28,7 @@ async fn a_kill_just_after_a_load_is_restated_keeps_the_megawatts_of_its_row() {
             assert_eq!(plant.rig.guard(), None);
         }
         plant.edit_devices("load,1,", "load,0.5,");
-        plant.kill_and_restart();
+        plant.restart();
         plant.forecast(1);
         let alarm = plant.rig.guard();
         assert_eq!(
@@ -52,7 +46,7 @@ async fn a_load_that_was_renamed_keeps_its_dropped_row_over_a_restart() {
     plant.forecast(1);
     plant.edit_devices("mill,2,", "works,2,");
     plant.rig.guard();
-    plant.kill_and_restart();
+    plant.restart();
     assert!(plant.rig.guard().is_none() && !plant.orders(0).is_empty());
 }
 
@@ -89,14 +83,12 @@ fn a_charger_whose_reading_is_gone_does_not_count_as_never_read() {
         let text = format!("time,id,mwh\n{},vans,-0.25", plant.now());
         plant.rig.put("charge.csv", &text);
         plant.rig.guard();
-        plant.rig.inbox.sync().unwrap();
         if cause == "clock set" {
             plant.set_clock_ahead(0.5);
             plant.start();
         }
         plant.read();
         plant.rig.guard();
-        plant.rig.inbox.sync().unwrap();
         match cause {
             "taken out" => {
                 plant.edit_devices(VANS, "");
@@ -107,7 +99,6 @@ fn a_charger_whose_reading_is_gone_does_not_count_as_never_read() {
         }
         for _ in 0..2 {
             plant.rig.guard();
-            plant.rig.inbox.sync().unwrap();
             plant.start();
             plant.rig.compare_clocks();
             plant.study();
@@ -135,7 +126,7 @@ fn a_row_that_came_in_the_future_stays_wrong_whatever_comes_between() {
             let text = format!("time,id,mwh\n{},b,1\n{row}", plant.now());
             plant.rig.put("charge.csv", &text);
             plant.rig.guard();
-            plant.kill_and_restart();
+            plant.restart();
         }
         assert_eq!(plant.believed("a"), None, "{between}");
         plant.read();
@@ -192,7 +183,7 @@ fn upgraded_after(last: i32) -> Plant {
     let disk = &*plant.rig.station.around.disk;
     format.save(disk, "followed", &record).unwrap();
     disk.remove("journal").unwrap();
-    plant.kill_and_restart();
+    plant.restart();
     plant
 }
 
@@ -201,7 +192,7 @@ fn a_chargers_lag_in_the_first_releases_record_counts() {
     let mut plant = upgraded_after(-2);
     assert_eq!(plant.believed("vans"), Some(-0.2));
     plant.rig.guard();
-    plant.kill_and_restart();
+    plant.restart();
     assert_eq!(plant.believed("vans"), Some(-0.2));
 }
 
@@ -238,82 +229,6 @@ async fn a_period_whose_row_is_dropped_keeps_its_outputs_whatever_is_rerated() {
         assert!(
             !plant.orders(0).is_empty() && plant.loading(0, false) < 0.8,
             "{to}"
-        );
-    }
-}
-
-#[tokio::test]
-async fn a_kill_before_the_inputs_are_saved_brings_back_no_older_row() {
-    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
-    plant.pass_fallback(1.5).await;
-    plant.go_to(0, 1.0);
-    plant.study();
-    plant.rig.inbox.sync().unwrap();
-    // The inbox's own saves come to nothing, as if they were slow.
-    let [saved, aside] = ["in-force", "aside"].map(|it| plant.rig.station.config.state.join(it));
-    fs::rename(&saved, &aside).unwrap();
-    fs::write(&saved, "").unwrap();
-    plant.load.insert(0, 2.5);
-    plant.forecast(0);
-    plant.forecast(1);
-    std::thread::sleep(Duration::from_millis(100));
-    fs::remove_file(&saved).unwrap();
-    fs::rename(aside, saved).ok();
-    plant.rig.guard();
-    assert!(plant.is_scheduled(0) && plant.loading(0, false) < 1.0);
-    plant.restart();
-    assert!(plant.is_scheduled(0));
-    assert!(plant.loading(0, false) < 1.0);
-}
-
-#[tokio::test]
-async fn a_stop_costs_the_running_row_only_if_another_forecast_may_have_changed_it() {
-    use inbox::sender::next_moment;
-    // Another leaves the same folder whether it changed that row, or was only the last one sent twice.
-    for (another, is_stamped_anew) in [
-        (None, false),
-        (Some(0), false),
-        (Some(1), false),
-        (Some(0), true),
-    ] {
-        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
-        plant.pass_fallback(1.5).await;
-        plant.go_to(0, 1.0);
-        plant.rig.guard();
-        // The station takes no step from here on, so its journal has neither forecast.
-        let folder = plant.rig.folder.path().to_owned();
-        if let Some(first) = another {
-            plant.load.insert(0, 2.5);
-            plant.forecast(first);
-            next_moment(&folder);
-        }
-        plant.forecast(1);
-        for file in folder
-            .read_dir()
-            .unwrap()
-            .flatten()
-            .filter(|_| is_stamped_anew)
-        {
-            fs::set_permissions(file.path(), file.metadata().unwrap().permissions()).unwrap();
-        }
-        plant.kill_and_restart();
-        assert_eq!(
-            plant.orders(0).is_empty(),
-            another.is_some(),
-            "{is_stamped_anew}"
-        );
-        // Two that come within one tick pass for one, so it speaks up in either case.
-        let status = plant.rig.status();
-        assert_eq!(status.alarm.is_some(), another.is_some());
-        let said = status
-            .alarm
-            .map_or_else(|| status.warnings["forecast"].clone(), |it| it.limit);
-        assert!(said.ends_with("Deliver one with that period"), "{said}");
-        plant.load.remove(&0);
-        plant.forecast(0);
-        plant.rig.guard();
-        assert!(
-            !plant.orders(0).is_empty() && !plant.rig.status().warnings.contains_key("forecast")
         );
     }
 }

@@ -63,12 +63,12 @@ async fn a_restart_does_not_bring_a_late_retry_into_force() {
 #[tokio::test]
 async fn a_slow_time_of_modification_puts_no_reading_in_the_future() {
     let plant = Plant::new([1.0; 2], [0.0; 2]);
-    let draft = plant.rig.folder.path().join("slow");
-    fs::write(&draft, format!("time,id,mwh\n{},a,0.5", plant.now())).unwrap();
+    let file = plant.rig.folder.path().join("charge@9.csv");
+    fs::write(&file, format!("time,id,mwh\n{},a,0.5", plant.now())).unwrap();
     let slow = SystemTime::now() - Duration::from_mins(5);
-    fs::File::open(&draft).unwrap().set_modified(slow).unwrap();
-    fs::rename(&draft, draft.with_file_name("charge.csv")).unwrap();
-    plant.rig.inbox.scan();
+    fs::File::open(&file).unwrap().set_modified(slow).unwrap();
+    fs::write(file.with_extension("csv.ready"), "").unwrap();
+    take_in(&plant.rig.station);
     assert_eq!(plant.believed("a"), Some(0.5));
 }
 
