@@ -188,15 +188,11 @@ impl Judge {
             states.push(self.state(docket, reader, &whole.set));
         }
         docket.may_judge = may_judge;
-        let before = states.len();
         whole.judge(docket, reader, &mut |whole, docket| {
+            docket.may_relent = true;
+            self.read_rows(docket, &whole.set, hearing);
             states.push(self.state(docket, reader, &whole.set));
         });
-        if states.len() > before {
-            docket.may_relent = true;
-            // The last of them comes again, with its readings.
-            states.pop();
-        }
         self.forecasts.follow(docket);
         self.forecasts.judge_late(docket, reader, &whole.set);
         self.switches.judge(docket, &ties);

@@ -42,15 +42,16 @@ impl Meter {
             self.rows.insert(document.id.clone(), rows);
         }
         for document in docket.unjudged(METER) {
-            let admit = |rows| match revision(document) {
+            let is_first = revision(document) == Revision::FIRST;
+            let admit = |rows| match is_first && docket.arrivals.known.cycle.is_none() {
                 // An area may start before its meter does. The rows are judged again before one is declared.
-                Revision::FIRST if docket.arrivals.known.cycle.is_none() => Ok(rows),
-                _ => docket.arrivals.admit_meter(&rows, inputs).map(|()| rows),
+                true => Ok(rows),
+                false => docket.arrivals.admit_meter(&rows, inputs).map(|()| rows),
             };
             let rows = parse(&document.bytes).map_err(|it| it.to_string());
             let verdict = match rows.and_then(admit) {
                 Err(cause) => Verdict::Refused(cause),
-                Ok(rows) if !rows.is_empty() && is_replaced(revision(document), &rows) => {
+                Ok(rows) if !is_first && is_replaced(revision(document), &rows) => {
                     Verdict::Replaced
                 }
                 Ok(rows) => {

@@ -82,7 +82,7 @@ impl Whole {
         &mut self,
         docket: &mut Docket,
         reader: Reader,
-        taken: &mut dyn FnMut(&Self, &Docket),
+        taken: &mut dyn FnMut(&Self, &mut Docket),
     ) {
         let is_due = |file: &&str| is_noted(file) && !docket.unjudged(file).is_empty();
         if !docket.by_file.keys().any(is_due) {

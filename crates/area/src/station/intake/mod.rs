@@ -40,6 +40,8 @@ pub(super) struct Intake {
     has_looked: AtomicBool,
     /// The revision that a plain `meter.csv` was given, until it is vetted.
     plain_meter: Mutex<Option<Revision>>,
+    /// Why the first files can't be kept. Nothing could be delivered after them, so the area holds.
+    unbegun: Mutex<Option<String>>,
     /// Changes after each hearing.
     heard: watch::Sender<()>,
 }
@@ -65,6 +67,7 @@ impl Intake {
             bench: bench.into(),
             inlet: Inlet::new(kept, Arc::new(answers::Desk(station))),
             has_looked: false.into(),
+            unbegun: Mutex::default(),
             plain_meter: Mutex::default(),
             heard: watch::Sender::default(),
         }
@@ -96,7 +99,10 @@ impl Station {
 
     /// Documents that are `sent` are on trial, for which any copy may judge.
     fn hear_documents(&self, judge: &mut Judge, first: &First, sent: &[Document]) -> Vec<Current> {
-        let strays = strays(&self.inlet().troubles().borrow(), &self.config);
+        let mut strays = strays(&self.inlet().troubles().borrow(), &self.config);
+        let unbegun = lock(&self.intake.unbegun).clone();
+        let unbegun = unbegun.filter(|_| !self.kept.holdings().has_begun());
+        strays.extend(unbegun.map(|it| (WHOLE_FOLDER.into(), it)));
         let horizon = self.horizon.borrow().clone();
         judge.hear(Hearing {
             is_complete: self.intake.has_looked.load(SeqCst),
@@ -257,10 +263,14 @@ impl Station {
         let Some((accepted, others)) = sorted.await else {
             return Ok(());
         };
-        self.kept.keep(others).await?;
-        self.kept.begin(accepted).await?;
+        let begun = async {
+            self.kept.keep(others).await?;
+            self.kept.begin(accepted).await
+        };
+        let begun = begun.await;
+        *lock(&self.intake.unbegun) = begun.as_ref().err().map(|it| format!("the input folder can't be written: {it}"));
         self.blocking(Station::judge).await;
-        Ok(())
+        begun
     }
 
     /// The first documents that are accepted and the others, if it is time to begin with them.

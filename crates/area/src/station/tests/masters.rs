@@ -66,7 +66,7 @@ async fn the_registry_tells_a_wiped_area_that_it_had_a_master() {
     let carriers = |plant: &Plant| plant.rig.station.step(|it| it.record()).carriers;
     let mut witnessed = state::Witnessed::default();
     witnessed.carriers = carriers(&plant);
-    let witnessed = state::Witnessed::decode(&witnessed.only_points().encode());
+    let witnessed = state::Witnessed::decode(&witnessed.encode());
     plant.lose_state();
     plant.restart();
     plant.rig.station.post.send(Event::Witnessed(witnessed));
