@@ -47,8 +47,9 @@ pub struct Status {
     pub waiting: Option<String>,
     /// The [`grid::AreaFiles::digest`] of the files that `saved` and `uncertified` answer.
     pub files: Option<Digest>,
-    /// The digest of the highest `charge.csv` that they answer.
-    pub readings: Option<Digest>,
+    /// The highest revision that they answer of the model's files, the forecast, the lists and `charge.csv`.
+    #[serde(default)]
+    pub revisions: BTreeMap<String, String>,
     /// The last cycle whose outputs are all written.
     pub followed: Option<u64>,
     /// The last result that the registry has acknowledged.

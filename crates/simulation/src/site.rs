@@ -158,7 +158,7 @@ impl Site for BoxSite {
         Input {
             files: Files {
                 model: digest,
-                readings: None,
+                revisions: Default::default(),
             },
             study: (!plant.broken)
                 .then_some(study)

@@ -104,7 +104,7 @@ impl<S: Site> Agent<'_, S> {
             let is_kept = inherited.is_some()
                 && view.status.basis.reason().is_none()
                 && setting.dispute.is_none();
-            self.site.progress(input.files, Progress::Working);
+            self.site.progress(input.files.clone(), Progress::Working);
             let work = Work {
                 agent: self,
                 sent,
@@ -170,7 +170,7 @@ impl<S: Site> Work<'_, S> {
     fn update(&self, change: impl FnOnce(&mut (Files, Progress))) {
         let mut told = self.told.lock().expect("no holder panics");
         change(&mut told);
-        self.agent.site.progress(told.0, told.1.clone());
+        self.agent.site.progress(told.0.clone(), told.1.clone());
     }
 
     /// Returns once the task no longer matches the registry or the input.

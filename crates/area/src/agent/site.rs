@@ -110,10 +110,11 @@ impl Unheeded {
 }
 
 /// Names the files that were read, whether or not they changed anything.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Files {
     pub model: Digest,
-    pub readings: Option<Digest>,
+    /// By file, the highest that was accepted.
+    pub revisions: BTreeMap<String, ledger::Revision>,
 }
 
 /// The site's input at one instant.

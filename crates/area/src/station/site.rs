@@ -131,7 +131,7 @@ impl Station {
         });
         let files = Files {
             model: (revision.value.as_ref()).map_or(Digest::of(&[]), |inputs| inputs.files),
-            readings: revision.charges.documents.last().map(|it| it.id.digest),
+            revisions: revision.highest(),
         };
         Input { files, study }
     }
@@ -336,7 +336,8 @@ impl Site for Arc<Station> {
         self.status.send_modify(|status| {
             (status.files, status.saved, status.uncertified) =
                 (Some(files.model), saved, uncertified);
-            status.readings = files.readings;
+            let revisions = files.revisions.into_iter();
+            status.revisions = revisions.map(|it| (it.0, it.1.to_string())).collect();
         });
     }
 

@@ -96,6 +96,17 @@ pub struct InForce {
     pub awaits_verdicts: bool,
 }
 
+impl InForce {
+    /// Of each file that a summary rests on.
+    pub fn highest(&self) -> BTreeMap<String, Revision> {
+        let charge = self.charges.documents.last().map(|it| &it.id);
+        let ids = self.used.iter().map(|it| &it.id).chain(charge);
+        // Forecasts come in rising revision.
+        ids.map(|it| (it.name.file.clone(), it.name.revision))
+            .collect()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Used {
     pub id: Id,
