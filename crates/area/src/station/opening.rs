@@ -94,13 +94,24 @@ impl Station {
         around: Surroundings,
         kept: Arc<Kept>,
     ) -> (Arc<Self>, Jobs) {
+        let solver = Solver::new(config, around.has_threads);
+        Self::with_solver(area, config, around, kept, solver)
+    }
+
+    pub(super) fn with_solver(
+        area: &str,
+        config: &Config,
+        around: Surroundings,
+        kept: Arc<Kept>,
+        solver: Solver,
+    ) -> (Arc<Self>, Jobs) {
         let ((sender, events), (jobs, ordered)) = (mpsc::channel(), unbounded_channel());
         let found = Found::new(
             (area, config, &around),
             (&**kept.disk(), &kept.holdings()),
             None,
         );
-        let (start, solver) = (found.start, Solver::new(config, around.has_threads));
+        let start = found.start;
         lock(&solver.ration).resume(start.record.quota);
         let pair = |other| Pair::new(other, &start.record).into();
         let pair = around.other.clone().map(pair);

@@ -17,6 +17,8 @@ use crate::station::telecontrol::PointId;
 
 /// What an exchange schedules, unless the registry says otherwise.
 const USUAL_PERIODS: usize = 96;
+/// Ends the cause of a refusal that may not last.
+pub const NO_CYCLE: &str = "the cycle is not yet known";
 /// The registry counts no older row.
 const LONGEST_CORRECTION: SignedDuration = SignedDuration::from_hours(6 * 7 * 24);
 
@@ -112,7 +114,7 @@ impl Arrivals {
         }
         if cycle.is_none() {
             return Err(format!(
-                "{FORECAST}: it doesn't cover the day ahead, and the cycle is not yet known"
+                "{FORECAST}: it doesn't cover the day ahead, and {NO_CYCLE}"
             ));
         }
         match covered(new, start) >= covered(old, start).clamp(1, periods.max(1)) {
@@ -132,12 +134,15 @@ impl Arrivals {
         keeps_load(new, previous, inputs)?;
         let periods = self.known.cycle.map_or(USUAL_PERIODS, |it| it.1);
         let least = below.map_or(periods, |it| covered(it, new.start).min(periods));
-        (new.rows(new.start, least).map(drop)).map_err(|it| it.to_string())
+        (new.rows(new.start, least).map(drop)).map_err(|it| self.by_clock(it.to_string()))
     }
 
     /// Its rows may be old, as those of a correction or a backlog are, but not all in the future.
     pub fn admit_meter(&self, rows: &MeterRows, inputs: Option<&Inputs>) -> Result<(), String> {
         let start = self.start(inputs);
+        if rows.is_empty() {
+            return Err(format!("{METER} has no reading"));
+        }
         let (time, _) = (self.last_row(rows, inputs, start)).map_err(|it| self.by_clock(it))?;
         match start.min(self.now).duration_since(time) > LONGEST_CORRECTION {
             true => Err(format!(
@@ -177,7 +182,7 @@ impl Arrivals {
     fn by_clock(&self, cause: String) -> String {
         match self.known.cycle {
             None if !cause.ends_with('?') => {
-                format!("{cause}. That is by the clock, since the cycle is not yet known")
+                format!("{cause}. That is by the clock, since {NO_CYCLE}")
             }
             _ => cause,
         }
@@ -195,7 +200,7 @@ impl Arrivals {
         self.known.cycle.map_or_else(guess, |it| it.0)
     }
 
-    /// Whether a store's reading of that date can't have been taken yet.
+    /// Whether a reading of that date can't have been taken yet.
     pub fn is_future(&self, time: Timestamp) -> bool {
         match self.known.cycle {
             Some(_) if self.known.is_live => time > self.now + CLOCK_ERROR,
@@ -242,7 +247,7 @@ impl Arrivals {
         Ok((time, [p, q]))
     }
 
-    fn is_present(&self, time: Timestamp) -> bool {
+    pub fn is_present(&self, time: Timestamp) -> bool {
         self.known.is_live && self.now.duration_since(time).abs() <= PERIOD * 2
     }
 

@@ -115,8 +115,9 @@ impl Judge {
             self.go_through(&mut docket, hearing, hearing.may_judge || first.is_some());
         let refused = self.refusals(&docket, hearing, first);
         let is_open = |file: &&str| !docket.open(file).is_empty();
-        let awaits_verdicts =
-            !hearing.is_complete || !docket.may_judge && docket.by_file.keys().any(is_open);
+        let awaits_verdicts = !hearing.is_complete
+            || self.whole.must_wait(&docket)
+            || !docket.may_judge && docket.by_file.keys().any(is_open);
         let did_await = self.current.as_ref().is_none_or(|it| it.awaits_verdicts);
         for state in &mut states {
             (state.refused, state.awaits_verdicts) = (refused.clone(), did_await);
@@ -294,7 +295,7 @@ impl Judge {
     ) -> BTreeMap<String, String> {
         let mut refused = hearing.strays.clone();
         refused.extend(first.into_iter().flat_map(|it| it.doubts.clone()));
-        for (file, documents) in &docket.by_file {
+        for (file, documents) in docket.by_file.iter().filter(|it| self.reads(it.0)) {
             for document in documents {
                 let name = &document.id.name;
                 let cause = match docket.verdict(document) {

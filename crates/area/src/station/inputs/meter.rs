@@ -63,10 +63,21 @@ impl Meter {
         }
     }
 
-    /// The one with the latest reading that is not in the future.
+    /// The one with the latest reading that is not in the future. Where cycles are ahead of the clock a
+    /// reading may be too, but it must not hide the present one of a higher revision.
     pub fn latest<'a>(&self, docket: &Docket<'a>, inputs: Option<&Inputs>) -> Option<&'a Document> {
-        let date = |it: &&Document| docket.arrivals.last_date(self.rows.get(&it.id)?, inputs);
-        let read = docket.of(METER).filter(|it| self.rows.contains_key(&it.id));
-        read.max_by_key(date)
+        let (arrivals, mut has_present, mut latest) = (docket.arrivals, false, None);
+        for document in docket.of(METER).rev() {
+            let Some(rows) = self.rows.get(&document.id) else {
+                continue;
+            };
+            let date = arrivals.last_date(rows, inputs);
+            let is_ahead = date.is_some_and(|it| arrivals.is_future(it));
+            if latest.is_none_or(|(best, _)| date > best) && !(is_ahead && has_present) {
+                latest = Some((date, document));
+            }
+            has_present |= !is_ahead && date.is_some_and(|it| arrivals.is_present(it));
+        }
+        latest.map(|it| it.1)
     }
 }

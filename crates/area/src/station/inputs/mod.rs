@@ -25,7 +25,7 @@ use grid::table::{Cell, Row, Table, Writer};
 use grid::{AreaFiles, Result};
 use jiff::Timestamp;
 
-pub use arrival::{Horizon, Reading};
+pub use arrival::{Horizon, NO_CYCLE, Reading};
 use charge::Charges;
 pub use docket::{First, Verdict};
 pub use forecasts::Issue;

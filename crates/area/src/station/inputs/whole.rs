@@ -8,7 +8,7 @@ use grid::AreaFiles;
 
 use super::docket::{Docket, Verdict, revision};
 use super::model::Reader;
-use super::{FIXED_NAMES, FORECAST, Inputs, is_noted};
+use super::{FIXED_NAMES, FORECAST, Inputs, OUTAGES, SWITCHING, is_noted};
 
 /// One document of each file.
 type Choice<'a> = BTreeMap<&'a str, &'a Document>;
@@ -85,7 +85,7 @@ impl Whole {
         taken: &mut dyn FnMut(&Self, &mut Docket),
     ) {
         let is_due = |file: &&str| is_noted(file) && !docket.unjudged(file).is_empty();
-        if !docket.by_file.keys().any(is_due) {
+        if !docket.by_file.keys().any(is_due) || self.must_wait(docket) {
             return;
         }
         let mut round =
@@ -134,6 +134,14 @@ impl Whole {
                 }
             }
         }
+    }
+
+    /// A forecast can't be judged without the cycle. A new model must not overtake it meanwhile, or it
+    /// would be taken to be in that model's units.
+    pub fn must_wait(&self, docket: &Docket) -> bool {
+        let is_model = |file: &&str| ![FORECAST, SWITCHING, OUTAGES].contains(file);
+        let has_both = |it: BTreeMap<_, _>| it.contains_key(FORECAST) && it.keys().any(is_model);
+        docket.arrivals.known.cycle.is_none() && self.set.value.is_ok() && has_both(queues(docket))
     }
 
     /// Judges one document of each file together. `pick` gives its place in a queue of some length.

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use tokio::time::timeout;
 
 use super::Bench;
-use crate::station::inputs::{FIXED_NAMES, FORECAST, Judge, METER, Verdict, meter};
+use crate::station::inputs::{FIXED_NAMES, Judge, METER, NO_CYCLE, Verdict, meter};
 use crate::station::state::State;
 use crate::station::{Station, lock};
 
@@ -129,6 +129,9 @@ impl Station {
     fn answer_by(&self, judge: &Judge, id: &Id) -> Option<Answer> {
         let file = &id.name.file;
         Some(match judge.verdict(id) {
+            Some(Verdict::Refused(cause)) if cause.ends_with(NO_CYCLE) => {
+                Answer::Pending(format!("it will be judged again: {cause}"))
+            }
             Some(Verdict::Refused(cause)) => Answer::Invalid(cause.clone()),
             Some(Verdict::Replaced) => self.replaced(id, "higher revisions had replaced all of it"),
             Some(Verdict::Unread) => Answer::Pending(format!(
@@ -168,8 +171,7 @@ impl Station {
         self.judge();
         self.step(|_| ());
         let (bench, holdings) = (lock(&self.intake.bench), self.kept.holdings());
-        let (name, knows_cycle) = (&id.name, self.horizon.borrow().cycle.is_some());
-        if holdings.is_disputed(name) {
+        if holdings.is_disputed(&id.name) {
             return Some(self.replaced(id, "the two copies were given different contents for it"));
         }
         if bench.judge.has_fallen(id, &holdings) {
@@ -180,14 +182,7 @@ impl Station {
             return None;
         }
         match self.answer_by(&bench.judge, id) {
-            Some(Answer::Invalid(cause))
-                if !knows_cycle && [FORECAST, METER].contains(&&*name.file) =>
-            {
-                Some(Answer::Pending(format!(
-                    "it is judged again once the cycle is known: {cause}"
-                )))
-            }
-            None if holdings.is_retired(id) => {
+            Some(Answer::Pending(_)) | None if holdings.is_retired(id) => {
                 Some(self.replaced(id, "higher revisions had replaced it, or it was invalid"))
             }
             answer => answer,

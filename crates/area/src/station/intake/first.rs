@@ -175,6 +175,17 @@ pub fn read(folder: &dyn Disk, config: &Config, around: &Surroundings) -> First 
     reading.first
 }
 
+/// Removes the files of documents that are kept. One in another folder may be shared, so it stays.
+pub fn remove_plain(folder: &dyn Disk, documents: &[Document]) -> std::io::Result<()> {
+    for Document { id, bytes, .. } in documents {
+        let file = &id.name.file;
+        if !file.contains('/') && folder.read(file)?.is_some_and(|it| *it == **bytes) {
+            folder.remove(file)?;
+        }
+    }
+    Ok(())
+}
+
 impl Station {
     /// Once `kept` has it all, so that a folder which is made anew isn't judged by it. It blocks.
     pub(super) fn remove_earlier_inputs(&self) {

@@ -264,11 +264,15 @@ impl Station {
             return Ok(());
         };
         let begun = async {
-            self.kept.keep(others).await?;
-            self.kept.begin(accepted).await
+            self.kept.keep(others.clone()).await?;
+            self.kept.begin(accepted).await?;
+            disk::offload(self.kept.disk(), move |it| first::remove_plain(it, &others)).await
         };
         let begun = begun.await;
-        *lock(&self.intake.unbegun) = begun.as_ref().err().map(|it| format!("the input folder can't be written: {it}"));
+        *lock(&self.intake.unbegun) = begun
+            .as_ref()
+            .err()
+            .map(|it| format!("the input folder can't be written: {it}"));
         self.blocking(Station::judge).await;
         begun
     }

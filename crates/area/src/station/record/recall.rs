@@ -179,10 +179,10 @@ impl Recall {
         let rows = forecast.excerpt(from..until.max(forecast.start + PERIOD));
         let same = sheets.pop_if(|it| it.forecast == highest.id.digest);
         let is_new_forecast = same.is_none();
+        let made_for = (same.as_ref()).or(sheets.last().filter(|_| !highest.is_for_model));
         let newest = Arc::new(Sheet {
             forecast: highest.id.digest,
-            figures: (same.as_ref().filter(|_| !have_stood))
-                .map_or(figures.digest, |it| it.figures),
+            figures: (made_for.filter(|_| !have_stood)).map_or(figures.digest, |it| it.figures),
             rows,
         });
         let mut known = BTreeMap::from([(figures.digest, figures.clone())]);

@@ -55,7 +55,10 @@ impl Case {
                 false => _ = conditions.out_of_service.insert(id),
             }
         }
-        if let Some(case) = like.filter(|it| it.is_like(revision, &conditions)) {
+        // A late forecast changes a dropped row, and none of the files in force.
+        let has_rows =
+            |it: &&Self| Arc::ptr_eq(&it.area, &area) || it.area.forecast == area.forecast;
+        if let Some(case) = like.filter(|it| it.is_like(revision, &conditions) && has_rows(it)) {
             return Ok(case.clone());
         }
         let day = |conditions: &Conditions| area.day(conditions).map_err(|it| it.to_string());

@@ -100,7 +100,9 @@ impl State {
             };
             gauges.tidy(charges, now);
             for Delivered { id, sighting, rows } in charges.beyond(&last) {
-                let came = gauges.date(id, then(sighting.at.steady) - sighting.first_age());
+                // It may have waited through a stop, or at the other copy.
+                let waited = Some(sighting.first_age()).filter(|it| *it > TOLERANCE.unsigned_abs());
+                let came = gauges.date(id, then(sighting.at.steady) - waited.unwrap_or_default());
                 gauges.take(rows, id.name.revision.into(), came);
             }
             last = charges.clone();

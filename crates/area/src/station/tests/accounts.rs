@@ -175,7 +175,8 @@ async fn a_passed_period_keeps_a_battery_whose_next_row_is_bad() {
         let rows = rows.replace("NOW", &plant.now().to_string());
         plant.rig.put("charge.csv", &format!("time,id,mwh\n{rows}"));
         assert_eq!((plant.rig.guard(), given(&plant, 0)), (None, 1.0), "{rows}");
-        assert_eq!(plant.believed("a"), None);
+        // A missing row says nothing.
+        assert_eq!(plant.believed("a").is_some(), rows.is_empty());
     }
 }
 

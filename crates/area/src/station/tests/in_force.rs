@@ -123,7 +123,7 @@ fn a_document_that_is_gone_from_kept_leaves_nothing_to_certify() {
     rig.put("outages.csv", "id\nfarm");
     let before = rig.digest();
     let kept = rig.folder.path().join("kept").read_dir().unwrap().flatten();
-    let is_list = |it: &fs::DirEntry| it.file_name().to_string_lossy().starts_with("outages");
+    let is_list = |it: &fs::DirEntry| it.file_name().to_string_lossy().ends_with("outages.csv");
     (kept.filter(is_list)).for_each(|it| fs::remove_file(it.path()).unwrap());
     rig.restart();
     assert!(rig.digest().unwrap_err().contains("damaged or gone"));

@@ -14,6 +14,8 @@ pub struct Machine {
     pub paused: Arc<Mutex<Duration>>,
     pub other: Option<Remote>,
     pub boots: u32,
+    /// Where its areas take turns, if not with every other test's.
+    pub board: Option<crate::turns::Board>,
     /// From then on its other clocks run too, as the one that stamps files always does.
     pub runs_since: Option<SystemTime>,
 }
@@ -67,7 +69,9 @@ impl Machine {
         };
         let folder = Arc::new(RealDisk::open(&config.folder).unwrap());
         let kept = finish(Kept::open(folder)).unwrap();
-        let (station, jobs) = Station::new("a", config, around, kept);
+        let mut solver = Solver::new(config, true);
+        solver.board = self.board.unwrap_or(solver.board);
+        let (station, jobs) = Station::with_solver("a", config, around, kept, solver);
         take_in(&station);
         Process {
             station,

@@ -122,6 +122,7 @@ impl Rig {
             paused: Arc::default(),
             other: None,
             boots: 0,
+            board: None,
             runs_since: None,
         };
         let process = machine.start(&config);

@@ -104,5 +104,11 @@ fn folders_that_must_differ_are_checked_at_the_start() {
     assert!(cause("a", |_| ()).contains("another process is using"));
     drop(claim);
     assert!(cause("b", |_| ()).contains("belongs to area a"));
-    assert!(cause("b", |it| it.state.push("b")).contains("archive belongs to area a"));
+    assert!(cause("b", |it| it.state.push("b")).contains("kept belongs to area a"));
+    let apart = |it: &mut Config| {
+        [&mut it.state, &mut it.folder]
+            .into_iter()
+            .for_each(|it| it.push("c"))
+    };
+    assert!(cause("b", apart).contains("archive belongs to area a"));
 }

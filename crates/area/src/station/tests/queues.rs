@@ -206,10 +206,10 @@ fn a_sender_whose_numbers_fall_is_told_so() {
     let rig = Rig::with_readings();
     rig.digest().unwrap();
     for (file, old, new) in [
-        ("outages", "id".into(), "id\nfarm".into()),
         ("profiles", forecast([0.9; 20]), forecast([0.5; 20])),
         ("meter", METER.into(), METER.replace("-1.5", "-1.4")),
         ("charge", CHARGE.into(), CHARGE.replace("1.2", "0.2")),
+        ("outages", "id".into(), "id\nfarm".into()),
     ] {
         rig.put_as(&format!("{file}@90.csv"), &old);
         let state = || (rig.digest(), rig.station.step(State::meter_rows));

@@ -81,7 +81,12 @@ fn a_charger_whose_reading_is_gone_does_not_count_as_never_read() {
         let mut plant = Plant::new([1.0; 2], [0.0; 2]);
         plant.add_device(VANS);
         let text = format!("time,id,mwh\n{},vans,-0.25", plant.now());
-        plant.rig.put("charge.csv", &text);
+        let sample = ("vans".into(), plant.now(), -0.25);
+        match cause {
+            // A document would outlast the journal.
+            "damage" => drop(plant.rig.station.take_charges(&[sample]).unwrap()),
+            _ => plant.rig.put("charge.csv", &text),
+        }
         plant.rig.guard();
         if cause == "clock set" {
             plant.set_clock_ahead(0.5);

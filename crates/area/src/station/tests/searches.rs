@@ -152,8 +152,8 @@ async fn outputs_wait_for_other_areas_results_only_briefly_and_before_their_peri
     for (minutes, waits) in [(-5.0, true), (-0.2, false), (1.0, false)] {
         let (mut plant, folder) = (Plant::new([1.0; 2], [0.0; 2]), tempfile::tempdir().unwrap());
         let board = Board::in_folder(&folder, 1).patient();
-        let station = Arc::get_mut(&mut plant.rig.process.station).unwrap();
-        Arc::get_mut(&mut station.solver).unwrap().board = board;
+        plant.rig.machine.board = Some(board);
+        plant.restart();
         plant.go_to(0, minutes);
         let (rig, setting) = (&plant.rig, &plant.registry);
         let basis = Basis::Fallback(FallbackReason::Missing);

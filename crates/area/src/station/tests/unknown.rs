@@ -164,11 +164,15 @@ async fn a_charger_whose_state_is_unknown_keeps_to_its_plan() {
 }
 
 #[tokio::test]
-async fn a_state_that_is_known_to_be_old_recalls_no_dropped_row() {
-    for sign in ["proof", "copy", "unsaved"] {
+async fn a_state_that_is_known_to_be_old_has_a_dropped_row_only_if_no_model_has_come_since() {
+    let signs = ["proof", "copy", "unsaved"].into_iter();
+    for (sign, is_restated) in signs.flat_map(|it| [(it, false), (it, true)]) {
         let mut plant = draining([1.0; 2]).await;
         plant.go_to(0, 1.0);
         plant.forecast(1);
+        if is_restated {
+            plant.edit_devices("load,1,", "load,0.5,");
+        }
         plant.rig.guard();
         let journal = plant.rig.folder.path().join("state/journal");
         match sign {
@@ -187,8 +191,14 @@ async fn a_state_that_is_known_to_be_old_recalls_no_dropped_row() {
         }
         plant.restart();
         plant.read();
-        assert!(
-            plant.rig.guard().unwrap().limit.contains("no row"),
+        let lacks_row = plant
+            .rig
+            .guard()
+            .is_some_and(|it| it.limit.contains("no row"));
+        assert_eq!(lacks_row, is_restated, "{sign}");
+        assert_eq!(
+            super::live::given(&plant, 0),
+            f64::from(!is_restated),
             "{sign}"
         );
     }
