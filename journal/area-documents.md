@@ -43,3 +43,7 @@ A numbered meter file may now have only old rows, as a correction or a backlog d
 A store's reading is ordered by its own date. Before, it was ordered by that date cut back to its arrival, which is a clock. The cut date still says from when outputs count against it.
 
 The gateway's readings were files too, marked by a digest in their header. They are now entries of the journal, so a busy gateway writes no documents.
+
+## A slow disk
+
+At first a document was judged only once it was synced. With syncs of 4 s, outputs that a new forecast had made wrong then stood for 10.3 s, at 172% of a line's rating. So a second loop, which never writes, reads each document that has had its marker for two of its polls. That one counts at once. Nothing is retired meanwhile, since a power cut could still lose it.

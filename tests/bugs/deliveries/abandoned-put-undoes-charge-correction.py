@@ -1,7 +1,7 @@
 """A request whose sender has given up undoes no later delivery, and no order overdraws a battery.
 
 A lone area is paused. A PUT of a wrong charge, 0.9 MWh, times out. Its correction to 0.05 MWh, with the
-same date, is renamed in 3 s later, and the area wakes. With --control the wrong one is renamed in too.
+same date, comes by the folder 3 s later, and the area wakes. With --control the wrong one comes by the folder too.
 """
 
 import signal
@@ -37,7 +37,7 @@ def check():
     lack = x.plant.overdraft(0)
     return lack < 0.005, (
         f"the schedule passed, and {x.orders(0)} overdraws the battery by {lack:.3f} MWh;"
-        f" the folder has {(x.folder('area') / 'input/charge.csv').read_text()};"
+        f" the folder has {x.held('area', 'charge.csv')};"
         f" alarm: {x.status('area')['alarm']}"
     )
 

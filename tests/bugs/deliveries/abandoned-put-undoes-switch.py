@@ -1,7 +1,7 @@
 """A pause costs no right answer: the registry gets the feeder that the plant reported last.
 
-An area is paused. Its tie switches, and that PUT times out. The tie switches back, and that file is
-renamed in. The area wakes. With --puts there are four switches, each by a PUT that times out, and
+An area is paused. Its tie switches, and that PUT times out. The tie switches back, and that file comes
+by the folder. The area wakes. With --puts there are four switches, each by a PUT that times out, and
 the last is sent again after the pause. With --control the area is not paused.
 """
 

@@ -1,4 +1,4 @@
-"""A writer rewrites `outages.csv` in place and dies between rows. The area rightly refuses the list.
+"""A writer writes the next list of outages in place and dies between rows, so it makes no marker. The area rightly refuses the list.
 
 A backup then makes a hard link to it, as `cp -al` does, or with `--chown` its owner is set to what it was.
 The lost outage must still count. With `--control` the backup copies the file.
@@ -19,7 +19,7 @@ def check():
     time.sleep(2)
     x.pass_gate(0)
     x.go_to(0, 1)
-    file = x.folder("area") / "input/outages.csv"
+    file = x.folder("area") / "input/outages@900.csv"
     file.write_text("id\nb\n")
     x.expect("a refusal", lambda: "outages.csv" in x.status("area")["refused"])
     if CONTROL:

@@ -1,6 +1,6 @@
-"""A list that is written in place may lose no row.
+"""A list that is cut short loses no row.
 
-Battery y is out. The same list is sent again through `tar -x`, which removes a file before it writes it.
+Battery y is out. The same list is sent again, with its marker, through `tar -x`, which removes a file before it writes it.
 The stream stalls between two rows, and tar is killed. `--control` uses `tar --overwrite`, which keeps the file.
 """
 
@@ -27,10 +27,11 @@ def check():
     x.read()
     say(f"at first it uses {sorted(told(0))}, and the line is at {x.loading():.0%}")
 
-    stream, member = io.BytesIO(), tarfile.TarInfo("outages.csv")
+    stream, member = io.BytesIO(), tarfile.TarInfo("outages@900.csv")
     member.size, member.mtime = len(LIST), int(time.time())
     with tarfile.open(fileobj=stream, mode="w", format=tarfile.USTAR_FORMAT) as archive:
         archive.addfile(member, io.BytesIO(LIST.encode()))
+        archive.addfile(tarfile.TarInfo("outages@900.csv.ready"))
     folder = x.folder("area") / "input"
     tar = subprocess.Popen(
         ["tar", "-x", "-b1", *["--overwrite"] * CONTROL], cwd=folder, stdin=subprocess.PIPE
@@ -41,9 +42,9 @@ def check():
     say("while tar waits, it refuses", list(x.status("area")["refused"]))
     tar.kill()
     tar.wait()
-    if (folder / "outages.csv").read_text() != HEAD:
+    if (folder / "outages@900.csv").read_text() != HEAD:
         raise Stuck("tar did not stop between the rows")
-    time.sleep(4)
+    x.expect("a refusal", lambda: "no marker" in x.status("area")["refused"].get("outages.csv", ""))
 
     x.read()
     x.wait_for_summary(must=False)

@@ -1,7 +1,7 @@
-"""docs/area.md: "A file is refused if it is invalid, unreadable or misnamed, such as `Devices.csv`."
+"""A misnamed input in the folder counts as a refused one.
 
-The folder has an empty `outages.csv`. A list with a store that is out is renamed in as `Outages.csv`. It must be refused or used.
-With --control the folder has no `outages.csv`.
+The area has an empty `outages.csv`. A list with a store that is out is delivered as `Outages@N.csv`. It must be refused or used.
+With --control it has no `outages.csv`.
 """
 
 from harness import CONTROL, main, until

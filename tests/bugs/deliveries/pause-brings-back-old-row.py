@@ -29,7 +29,7 @@ def check():
     time.sleep(2)
     x.read()
     time.sleep(6)
-    return x.loading() < 1.001 or not x.orders(0), (
+    return x.loading() < 1.001, (
         f"after the pause it tells {x.table('now.csv')}, and the line is at {x.loading():.0%};"
         f" alarm {x.status('area')['alarm']}, /health {x.health('area')[0]}"
     )

@@ -1,4 +1,4 @@
-"""docs/area.md: after a pause "the old row stands only if it was the only one". A variant of pause-brings-back-old-row.
+"""For each period, the highest revision with such a row stands. A variant of pause-brings-back-old-row.
 
 One routine forecast is put in by `install`, which makes the file anew, as `mv` from another disk does. Later the area is
 paused, and two forecasts are renamed in from a folder beside its own, 3 s apart. The first raises the running period's load,
@@ -16,12 +16,14 @@ from harness.plant import battery
 
 def check():
     x = Site([battery("x", 2, 4, 3)], {0: 2.5})
-    staged, live = x.folder("area") / "staged", x.folder("area") / "input/profiles.csv"
+    staged = x.folder("area") / "staged"
 
     def send(first, how="mv"):
         lines = (f"{iso(x.at(n))},{x.load.get(n, 1.0)},0,0.5\n" for n in range(first, 130))
         staged.write_text("time,factory,sun,half\n" + "".join(lines))
+        live = x.folder("area") / f"input/profiles@{900 + first}.csv"
         subprocess.run([how, staged, live], check=True)
+        live.with_suffix(".csv.ready").touch()
         time.sleep(3)
 
     x.pass_gate(0)
@@ -38,9 +40,8 @@ def check():
     x.read()
     time.sleep(6)
     status = x.status("area")
-    return x.loading() < 1.001 or not x.orders(0), (
+    return x.loading() < 1.001, (
         f"it tells {x.table('now.csv')}, the line is at {x.loading():.0%}; alarm {status['alarm']}"
-        f"; warning {status['warnings'].get('forecast')}"
     )
 
 

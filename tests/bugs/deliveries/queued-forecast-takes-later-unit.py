@@ -1,6 +1,6 @@
-"""docs/area.md: queued forecasts are taken "in order", and a restated column keeps its megawatts.
+"""Queued forecasts are taken in order, and a restated column keeps its megawatts.
 
-A sender renames in, 2 ms apart: a routine forecast, `devices.csv` with the load in another unit, and a forecast in that unit that
+A sender delivers, 2 ms apart: a routine forecast, `devices.csv` with the load in another unit, and a forecast in that unit that
 starts with the next period. No megawatt changes. With `--control` the first comes 2 s earlier.
 """
 
@@ -17,7 +17,6 @@ def check():
     x.go_to(0, 1)
     x.read()
     time.sleep(2)
-    folder = x.folder("area") / "input"
 
     def forecast(first, unit):
         lines = (f"{iso(x.at(n))},{x.load.get(n, 1.0) / unit},0,0.5\n" for n in range(first, 131))
@@ -25,11 +24,8 @@ def check():
 
     devices = "devices.csv", x.plant.devices_text().replace("load,1,", "load,0.8,")
     queue = [forecast(0, 1), devices, forecast(1, 0.8)]
-    for n, (_, text) in enumerate(queue):
-        (folder / f".queued-{n}").write_text(text)
-    time.sleep(0.1)
-    for n, (name, _) in enumerate(queue):
-        (folder / f".queued-{n}").rename(folder / name)
+    for n, (name, text) in enumerate(queue):
+        x.deliver("area", name, text)
         time.sleep(2 if CONTROL and not n else 0.002)
     time.sleep(6)
     status = x.status("area")

@@ -1,8 +1,8 @@
-"""docs/area.md: after a stop "the old row stands only if it was the only one". A variant of restart-brings-back-old-row.
+"""For each period, the highest revision with such a row stands. A variant of restart-brings-back-old-row.
 
 While the area is stopped, a sender renames in the two forecasts that it had queued, one straight after the other.
 The first raises the running period's load, and the second starts with the next. With `--control` they are 50 ms apart.
-With `--running` or `--paused` the area is not stopped. With `--in-place` they are written over the file, and its control waits 3 s.
+With `--running` or `--paused` the area is not stopped. With `--in-place` they are copied in, and its control waits 3 s.
 """
 
 import os
@@ -34,7 +34,8 @@ def check():
         (folder / f".queued-{first}").write_text("time,factory,sun,half\n" + "".join(lines))
     for first in 0, 1:
         put = shutil.copyfile if IN_PLACE else os.rename
-        put(folder / f".queued-{first}", folder / "profiles.csv")
+        put(folder / f".queued-{first}", folder / f"profiles@{900 + first}.csv")
+        (folder / f"profiles@{900 + first}.csv.ready").touch()
         if CONTROL:
             time.sleep(3 if IN_PLACE else 0.05)
     if PAUSED:
@@ -44,9 +45,8 @@ def check():
     time.sleep(2)
     x.read()
     time.sleep(6)
-    return x.loading() < 1.001 or not x.orders(0), (
+    return x.loading() < 1.001, (
         f"it tells {x.table('now.csv')}, the line is at {x.loading():.0%}; alarm {x.status('area')['alarm']}"
-        f"; warning {x.status('area')['warnings'].get('forecast')}"
     )
 
 

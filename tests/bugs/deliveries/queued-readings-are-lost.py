@@ -1,4 +1,4 @@
-"""docs/area.md: "A running area takes queued forecasts, readings and switches in order".
+"""For each store the latest reading stands, whichever file has it.
 
 Each of five stores has its own `charge.csv`, and all are renamed in at once. Every store is now empty, so none may be told to
 give power. With `--control` the files are 50 ms apart.
@@ -35,15 +35,16 @@ def check():
         x.plant.energy[name] = 0
         (folder / f".{name}").write_text(charge_text(iso(round(x.now(), 3)), {name: "0"}))
     time.sleep(0.2)
-    for name in names:
-        (folder / f".{name}").rename(folder / "charge.csv")
+    for revision, name in enumerate(names, 900):
+        (folder / f".{name}").rename(folder / f"charge@{revision}.csv")
+        (folder / f"charge@{revision}.csv.ready").touch()
         if CONTROL:
             time.sleep(0.05)
     if STOPPED:
         x.start("area")
     x.send("area", signal.SIGCONT)
     time.sleep(6)
-    is_safe = lambda: x.loading() < 1.001 or not x.orders(0)
+    is_safe = lambda: x.loading() < 1.001
     until(is_safe, 20 * STOPPED)
     status = x.status("area")
     return is_safe(), (

@@ -1,29 +1,21 @@
-"""docs/area.md: "A running area takes queued forecasts, readings and switches in order".
+"""Every switch is reported, whichever file has it.
 
 Two ties switch, each in a `ties.csv` of its own, and those are renamed in one straight after the other. That is done up to
 six times. The registry must get every switch. With `--control` the files are 50 ms apart.
-With `--paused` or `--stopped` the area is so meanwhile, except in the control. It may then ask for the lost switch, and one
-delivery must do. With `--elsewhere` the files come from another folder.
+With `--paused` or `--stopped` the area is so meanwhile, except in the control.
+With `--elsewhere` the files come from another folder.
 With `--repeating` the sender has been repeating its file, which has no rows while no tie has switched.
 """
 
-import ctypes
-import os
 import signal
 import sys
 import time
 
-from harness import CONTROL, Stuck, iso, main, until
+from harness import CONTROL, iso, main, until
 from harness.two_ties import TwoTies
 
 PAUSED, STOPPED = (it in sys.argv and not CONTROL for it in ("--paused", "--stopped"))
 TIES = "t1", "t2"
-
-
-def has_fanotify(folder):
-    libc, with_names_and_files, moved_to = ctypes.CDLL(None), 0x1E00, ctypes.c_uint64(0x80)
-    events = libc.fanotify_init(with_names_and_files, 0)
-    return libc.fanotify_mark(events, 1, moved_to, -1, bytes(folder)) == 0
 
 
 def check():
@@ -34,9 +26,6 @@ def check():
     staging = folder = x.folder("area") / "input"
     if "--elsewhere" in sys.argv:
         staging = folder.parent
-        if not has_fanotify(folder):
-            raise Stuck("the folder has no fanotify")
-    asks = lambda: "before it could be read" in (x.status("area")["uncertified"] or "")
     feeders = lambda: [x.view("t").ties[it].feeder for it in TIES]
     for turn, feeder in enumerate("tntntn", 1):
         rows = {tie: f"{iso(round(x.now(), 3))},{tie},{feeder}\n" for tie in TIES}
@@ -47,17 +36,17 @@ def check():
         for tie, row in rows.items():
             (staging / f".{tie}").write_text("time,tie,feeder\n" + row)
         time.sleep(0.3)
-        for paths in [(f"{staging}/.{tie}", f"{folder}/ties.csv") for tie in TIES]:
-            os.rename(*paths)
+        for place, tie in enumerate(TIES):
+            name = f"ties@{900 + 2 * turn + place}.csv"
+            (staging / f".{tie}").rename(folder / name)
+            (folder / f"{name}.ready").touch()
             if CONTROL:
                 time.sleep(0.05)
-        is_known = lambda feeder=feeder: feeders() == [feeder] * 2 and not asks()
+        is_known = lambda feeder=feeder: feeders() == [feeder] * 2
         if STOPPED:
             x.start("area")
         x.send("area", signal.SIGCONT)
-        if (PAUSED or STOPPED) and until(asks, 10):
-            x.deliver("area", "ties.csv", "time,tie,feeder\n" + "".join(rows.values()))
-        if not until(is_known, 10):
+        if not until(is_known, 10 + 10 * (PAUSED or STOPPED)):
             status = x.status("area")
             return False, (
                 f"turn {turn}: {feeder} feeds both, and the registry has {feeders()}; summary current: {x.has_summary('t')};"

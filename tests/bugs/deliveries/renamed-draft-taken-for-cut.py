@@ -1,4 +1,4 @@
-"""No fault: a file that is written under another name and renamed in "replaces the last one whole".
+"""No fault: the highest revision of a list stands whole, whenever its file was begun.
 
 A draft of the next `outages.csv` is begun. Another list is delivered. The draft is finished, with one battery back in service,
 and renamed in while the area is restarted. With `--control` the draft is begun after that delivery.
@@ -24,13 +24,14 @@ def check():
     draft.write_text("id\nb\n")
     time.sleep(1)
     x.stop("area", how=signal.SIGTERM)
-    draft.rename(x.folder("area") / "input/outages.csv")
+    draft.rename(x.folder("area") / "input/outages@900.csv")
+    (x.folder("area") / "input/outages@900.csv.ready").touch()
     x.start("area")
     time.sleep(3)
     x.read()
     time.sleep(5)
     refused = x.status("area")["refused"]
-    return not refused, (
+    return not refused and x.ack("area", "outages@900.csv")[0] == 200, (
         f"refused: {refused}; the outputs are {x.table('now.csv')}, and the line is at {x.loading():.0%}"
     )
 

@@ -1,7 +1,7 @@
 """No fault: the area is stopped by SIGTERM, and the routine forecast comes meanwhile. No figure has changed.
 
 As the manual allows, it starts with the open cycle. The running period's outputs must stand, as under 0.4.0.
-With `--unlinked` the area may read its input folder but not write it. As root that needs `setpriv`.
+With `--unlinked` the area may no longer write its input folder after the first start. As root that needs `setpriv`.
 With `--twice` the same forecast comes twice. With `--control` the forecast comes before the stop.
 """
 
@@ -20,7 +20,7 @@ HEED_MODES = ("setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_overri
 
 class ReadOnly(Site):
     def launch(self, who, **options):
-        if who == "area":
+        if who == "area" and (self.folder(who) / "input/kept").exists():
             folder = self.folder(who) / "input"
             folder.chmod(0o555)
             CLEANUP.callback(folder.chmod, 0o755)

@@ -1,4 +1,4 @@
-"""A variant of backup-seals-cut-list. A writer dies between rows of `outages.csv`, and the area rightly refuses the list.
+"""A variant of backup-seals-cut-list. A writer dies between rows of the next list of outages, and the area rightly refuses the list.
 
 A backup makes a hard link to it, as `cp -al` does, and the area is restarted. The lost outage must still count.
 With `--control` the backup copies the file.
@@ -19,7 +19,7 @@ def check():
     time.sleep(2)
     x.pass_gate(0)
     x.go_to(0, 1)
-    file = x.folder("area") / "input/outages.csv"
+    file = x.folder("area") / "input/outages@900.csv"
     file.write_text("id\nb\n")
     x.expect("a refusal", lambda: "outages.csv" in x.status("area")["refused"])
     (shutil.copy if CONTROL else os.link)(file, TOP / "backup")
@@ -30,6 +30,7 @@ def check():
     x.read()
     x.load[0] = 3.6
     x.forecast()
+    x.expect("the refusal again", lambda: "outages.csv" in x.status("area")["refused"])
     time.sleep(5)
     x.plant.batteries = x.plant.batteries[:1]
     return "broken" not in x.orders(0), (

@@ -1,6 +1,6 @@
-"""losses.rs: "a sender of whole files is never asked for anything"; docs/area.md: "give each file every tie's last switch".
+"""A file with some ties' rows says nothing of the others.
 
-The sender does just that, and repeats its file. Only t1 has ever switched. The area is paused for 0.3 s over two repeats of a file
+The sender gives every tie's last switch, and repeats its file. Only t1 has ever switched. The area is paused for 0.3 s over two repeats of a file
 that it has already taken (not in the control). The running period's outputs must stand. --burst: no pause, and the repeats are back to back.
 """
 

@@ -7,8 +7,8 @@ import time
 
 import c104
 from harness.control_room import ControlRoom, certify, client_context, play
-from harness.formats import PERIOD_S, rows, rows_if_any
-from harness.script import TOP, main
+from harness.formats import PERIOD_S, rows_in
+from harness.script import main
 
 START = bytes.fromhex("680407000000")
 
@@ -28,11 +28,13 @@ def steps(room):
     room.jump_to(room.first_start - 300)
     room.connect(["breakers", "outages", "next"], tls=True, settings="meter_every_s = 1")
     start, (one, two) = room.first_start, room.areas
-    live = lambda file: rows_if_any(TOP / one / "input" / file)
+    live = lambda file: rows_in(room.held(one, file) or "")
+    metered_at = lambda: room.view(one).status.metered_at
+    enrolled = metered_at()
     room.start(*room.schedulers, *room.areas)
     yield "it is online", lambda: room.shown(one, "online") and room.shown(one, "life") is not None
     yield "invalid inputs are an alarm", lambda: room.shown(one, "bad_input")
-    yield "they are not delivered", lambda: not live("meter.csv") + live("charge.csv")
+    yield "they are not delivered", lambda: metered_at() == enrolled and not room.has_summary(one)
     room.measure_all()
     yield "both are certified", lambda: all(room.shown(it, "certified") for it in room.areas)
 
@@ -40,8 +42,8 @@ def steps(room):
         room.measure(one, "meter_p", "", 3, getattr(c104.Quality, flag))
     room.measure(two, "meter_p", "", 3, age_s=400)
     time.sleep(2.5)
-    meters = lambda: [rows(TOP / it / "input/meter.csv")[-1]["p_mw"] for it in room.areas]
-    yield "flagged and old readings are not believed", lambda: meters() == ["2.125"] * 2
+    meters = lambda: [round(room.fallback(it), 6) for it in room.areas]
+    yield "flagged and old readings are not believed", lambda: meters() == [2.125] * 2
     for area in room.areas:
         room.measure(area, "meter_p", "", 2.25)
     yield "the registry has the next good one", lambda: abs(room.fallback(one) - 2.25) < 1e-6

@@ -8,10 +8,9 @@ import time
 from datetime import UTC, datetime
 
 import c104
-from harness.formats import rows
 from harness.processes import free_port
 from harness.room import METER_P, METER_Q, USUAL, Gateway, Room
-from harness.script import CLEANUP, CONTROL, TOP, main, say
+from harness.script import CLEANUP, CONTROL, main, say
 
 
 class Source:
@@ -56,7 +55,7 @@ def check():
             source.set(METER_Q, n / 1000)
         time.sleep(1)
     say(room.health("gateway"))
-    p_mw = float(rows(TOP / "t/input/meter.csv")[-1]["p_mw"])
+    p_mw = room.view("t").status.fallback.p_mw
     return p_mw > 1.25, f"the source has 1.30 MW, and the area {p_mw:.2f}"
 
 

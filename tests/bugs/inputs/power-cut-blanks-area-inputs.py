@@ -18,8 +18,8 @@ def check():
     cluster.start(*cluster.schedulers, *cluster.areas)
     cluster.wait_for_summaries()
     folder, before = TOP / area / "input", cluster.status(area)["files"]
-    for file in list(folder.iterdir()):
-        cluster.deliver(area, file.name, file.read_text() + "\n")
+    for file in "area.toml", "network.m", "devices.csv", "profiles.csv", "meter.csv", "charge.csv":
+        cluster.deliver(area, file, cluster.held(area, file) + "\n")
     expect(
         "the new files", lambda: (it := cluster.status(area))["files"] != before and it["saved"], 40
     )
@@ -29,7 +29,7 @@ def check():
         disk.settle()
     cluster.stop(area)
     disk.cut_power()
-    blank = sorted(file.name for file in folder.iterdir() if not file.read_bytes().strip(b"\0"))
+    blank = sorted(it.name for it in folder.glob("*@*") if not it.read_bytes().strip(b"\0"))
     (TOP / area / "state/status.json").unlink(missing_ok=True)
     cluster.start(area)
     until(lambda: (TOP / area / "state/status.json").exists() and cluster.status(area)["saved"], 20)

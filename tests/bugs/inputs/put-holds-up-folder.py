@@ -1,4 +1,4 @@
-"""Each sync takes 4 s. While a meter reading is being PUT, a forecast is renamed in. It needs cc."""
+"""Each sync takes 4 s. While a meter reading is being PUT, a forecast comes by the folder. It needs cc."""
 
 import threading
 import time

@@ -22,7 +22,7 @@ def check():
     is_told = lambda: any(row["id"] == "battery2" and float(row["p_mw"]) for row in c.now_rows(A))
     expect("an output for the battery", is_told, 5)
     folder = TOP / A / "input"
-    good = (folder / "network.m").read_text()
+    good = c.held(A, "network.m")
     if "--fifo" in sys.argv:
         if not CONTROL:
             os.mkfifo(folder / "switching.csv")

@@ -5,7 +5,8 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import CONTROL, TOP, Cluster, Stuck, free_port, http, main, rows, until
+from harness import CONTROL, TOP, Cluster, Stuck, free_port, http, main, until
+from harness.formats import rows_in
 
 
 def check():
@@ -22,8 +23,8 @@ def check():
             raise Stuck(said)
         return status
 
-    file = TOP / area / "input/devices.csv"
-    whole, gone = file.read_text(), next(it["id"] for it in rows(file) if it["kind"] == "solar")
+    whole = cluster.held(area, "devices.csv")
+    gone = next(it["id"] for it in rows_in(whole) if it["kind"] == "solar")
     without = "".join(line for line in whole.splitlines(True) if not line.startswith(gone + ","))
     with ThreadPoolExecutor(1 if CONTROL else 2) as pool:
         for round_ in range(1, 1501):

@@ -56,7 +56,7 @@ impl Found {
         let revisions = judge.hear(Hearing {
             holdings,
             first: &first,
-            sent: &[],
+            unkept: &[],
             strays: &Default::default(),
             horizon: horizon.unwrap_or(&Horizon::default()),
             now: (around.clocks)(),

@@ -12,7 +12,7 @@ use jiff::{SignedDuration, Timestamp};
 
 use super::arrival::Arrivals;
 use super::docket::{Docket, Verdict};
-use super::{CHARGE, Inputs};
+use super::{CHARGE, Inputs, check_spare};
 use crate::station::clock::Sighting;
 use crate::station::record::gain::SAME_MWH;
 
@@ -110,7 +110,8 @@ impl Charges {
         for document in docket.unjudged(CHARGE) {
             let revision = document.id.name.revision;
             let above = documents.partition_point(|it| it.id.name.revision <= revision);
-            let verdict = match Rows::parse(&document.bytes, &stores) {
+            let checked = check_spare(document, &COLUMNS);
+            let verdict = match checked.and_then(|()| Rows::parse(&document.bytes, &stores)) {
                 Err(cause) => Verdict::Refused(cause.to_string()),
                 Ok(rows) if rows.are_replaced(&documents[above..], docket.arrivals) => {
                     Verdict::Replaced

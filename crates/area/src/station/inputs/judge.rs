@@ -34,8 +34,8 @@ pub struct Hearing<'a> {
     pub holdings: &'a Holdings,
     /// They count until `holdings` have begun.
     pub first: &'a First,
-    /// More documents, on trial.
-    pub sent: &'a [Document],
+    /// More documents, which are on trial or have yet to be synced.
+    pub unkept: &'a [Document],
     /// By file, why something that lies in the folder is refused.
     pub strays: &'a BTreeMap<String, String>,
     pub horizon: &'a Horizon,
@@ -86,7 +86,7 @@ impl Judge {
         let unkept = first
             .iter()
             .flat_map(|it| &it.documents)
-            .chain(hearing.sent);
+            .chain(hearing.unkept);
         let all = holdings.documents().chain(unkept).map(|it| (&it.id, it));
         let all = BTreeMap::from_iter(all);
         self.prepare(&all, first, hearing);
@@ -124,7 +124,9 @@ impl Judge {
         }
         let last = states.last_mut().expect("there is always one");
         last.awaits_verdicts = awaits_verdicts;
+        // None may go for the sake of one that a power cut could lose.
         self.spent = self.find_spent(&docket, last);
+        self.spent.retain(|_| hearing.unkept.is_empty());
         self.verdicts = verdicts;
 
         let mut news = Vec::new();

@@ -35,7 +35,8 @@ pub(super) fn outages(files: &Files, area: &Area) -> Result<BTreeSet<String>> {
     let Some(file) = files.get(OUTAGES) else {
         return Ok(BTreeSet::new());
     };
-    Table::parse(OUTAGES, &file.bytes, &["id"])?.check_titles(&[("id", &|it| ids.contains(it))])?;
+    Table::parse_list(OUTAGES, &file.bytes, &["id"], &[])?
+        .check_titles(&[("id", &|it| ids.contains(it))])?;
     let outages = keyed((OUTAGES, &file.bytes), &["id"], |row| {
         match ids.contains(row.text("id")) {
             true => Ok((row.text("id").to_owned(), ())),
@@ -63,7 +64,7 @@ pub(super) fn switching(
         })
     };
     let is_branch = |it: &str| area.branches().row(&it.into()).is_ok();
-    let titles = Table::parse(SWITCHING, &file.bytes, &COLUMNS)?
+    let titles = Table::parse_list(SWITCHING, &file.bytes, &COLUMNS, &[])?
         .check_titles(&[("branch", &is_branch), ("closed", &|it| !it.is_empty())]);
     match titles.and_then(|()| read(&|row| area.branches().reference_in(row, "branch"))) {
         Ok(list) => Ok((list, None)),

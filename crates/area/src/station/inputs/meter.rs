@@ -8,7 +8,7 @@ use std::sync::Arc;
 use documents::{Document, Id, Revision};
 
 use super::docket::{Docket, Verdict, revision};
-use super::{Inputs, METER, keyed};
+use super::{Inputs, METER, check_spare, keyed};
 use crate::agent::MeterRows;
 
 pub const COLUMNS: [&str; 3] = ["time", "p_mw", "q_mvar"];
@@ -48,7 +48,10 @@ impl Meter {
                 true => Ok(rows),
                 false => docket.arrivals.admit_meter(&rows, inputs).map(|()| rows),
             };
-            let rows = parse(&document.bytes).map_err(|it| it.to_string());
+            // The gateway of 0.5.0 marked its files by such a column.
+            let checked =
+                check_spare(document, &COLUMNS).or_else(|it| is_first.then_some(()).ok_or(it));
+            let rows = (checked.and_then(|()| parse(&document.bytes))).map_err(|it| it.to_string());
             let verdict = match rows.and_then(admit) {
                 Err(cause) => Verdict::Refused(cause),
                 Ok(rows) if !is_first && is_replaced(revision(document), &rows) => {

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use documents::{Files, Id, Revision};
+use documents::{Document, Files, Id, Revision};
 use grid::table::{Cell, Row, Table, Writer};
 use grid::{AreaFiles, Result};
 use jiff::Timestamp;
@@ -128,6 +128,11 @@ fn keyed<K: Ord, V>(
         }
     }
     Ok(values)
+}
+
+/// Refuses a new document with a spare column that may say whether, when or how much a row counts.
+fn check_spare(document: &Document, columns: &[&str]) -> Result<()> {
+    Table::parse_list(&document.id.name.file, &document.bytes, columns, &[]).map(drop)
 }
 
 pub fn table<'c>(

@@ -24,7 +24,7 @@ pub fn files_in_force(holdings: &Holdings) -> Result<Files, String> {
     let states = Judge::new(&area, &[]).hear(Hearing {
         holdings,
         first: &First::default(),
-        sent: &[],
+        unkept: &[],
         strays: &BTreeMap::new(),
         horizon: &Horizon::default(),
         now: Now::of_this_machine(),

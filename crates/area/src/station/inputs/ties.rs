@@ -9,7 +9,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::docket::{Docket, Verdict, revision};
-use super::{TIE_SWITCHES, keyed, table};
+use super::{TIE_SWITCHES, check_spare, keyed, table};
 use crate::Tie;
 
 const COLUMNS: [&str; 3] = ["time", "tie", "feeder"];
@@ -71,7 +71,9 @@ impl Switches {
 
     pub fn judge(&mut self, docket: &mut Docket, ties: &[Tie]) {
         for document in docket.unjudged(TIE_SWITCHES) {
-            let rows = parse(&document.bytes, |id| is_among(ties, id)).map_err(|it| it.to_string());
+            let rows = check_spare(document, &COLUMNS)
+                .and_then(|()| parse(&document.bytes, |id| is_among(ties, id)));
+            let rows = rows.map_err(|it| it.to_string());
             let rows = rows.and_then(|it| docket.arrivals.admit_switches(&it).map(|()| it));
             let verdict = match rows {
                 Err(cause) => Verdict::Refused(cause),

@@ -29,22 +29,11 @@ impl Role for Desk {
     }
 
     fn reads(&self, file: &str) -> bool {
-        let is_network = |it: Arc<Station>| it.revision.borrow().files.contains_key(file);
-        FIXED_NAMES.contains(&file) || self.0.upgrade().is_some_and(is_network)
+        self.0.upgrade().is_some_and(|it| it.reads(file))
     }
 
-    /// Any other may be a network that new settings will name.
     fn check_file(&self, file: &str) -> Result<(), String> {
-        let may_be_network = [".m", ".json"]
-            .iter()
-            .any(|it| file.to_lowercase().ends_with(it));
-        match may_be_network || self.reads(file) {
-            true => Ok(()),
-            false => Err(format!(
-                "{file}: the inputs are {}, and the network that area.toml names",
-                FIXED_NAMES.join(", ")
-            )),
-        }
+        self.0.upgrade().map_or(Ok(()), |it| it.check_file(file))
     }
 
     fn numbering(&self, file: &str) -> Result<Numbering, Answer> {
@@ -86,6 +75,24 @@ impl Role for Desk {
 }
 
 impl Station {
+    pub(super) fn reads(&self, file: &str) -> bool {
+        FIXED_NAMES.contains(&file) || self.revision.borrow().files.contains_key(file)
+    }
+
+    /// A file that is no input may be a network that new settings will name.
+    pub(super) fn check_file(&self, file: &str) -> Result<(), String> {
+        let may_be_network = [".m", ".json"]
+            .iter()
+            .any(|it| file.to_lowercase().ends_with(it));
+        match may_be_network || self.reads(file) {
+            true => Ok(()),
+            false => Err(format!(
+                "{file}: the inputs are {}, and the network that area.toml names",
+                FIXED_NAMES.join(", ")
+            )),
+        }
+    }
+
     /// Judges documents as if they were kept. It blocks.
     fn vet(&self, sent: &[Document]) -> Result<(), Answer> {
         let plain = lock(&self.intake.plain_meter).take();

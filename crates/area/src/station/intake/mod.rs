@@ -3,6 +3,7 @@
 //! A verdict counts at once. If a crash comes before it is saved, the document is judged again.
 
 mod answers;
+mod early;
 mod first;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,10 @@ use crate::status::{REVISIONS, UPGRADE};
 const WHOLE_FOLDER: &str = "folder";
 /// How often the plain files are read, until the area has begun with them.
 const FIRST_POLL: Duration = Duration::from_millis(200);
+/// How long the inlet gets to keep what is ready, before that is read early.
+const KEEPING: Duration = Duration::from_millis(500);
+/// By then a folder that hangs counts as refused.
+const GIVING_UP: Duration = Duration::from_secs(11);
 /// How many spent meter documents wait for the other copy.
 const MOST_UNSHARED: usize = 256;
 
@@ -42,6 +47,9 @@ pub(super) struct Intake {
     plain_meter: Mutex<Option<Revision>>,
     /// Why the first files can't be kept. Nothing could be delivered after them, so the area holds.
     unbegun: Mutex<Option<String>>,
+    early: Mutex<early::Early>,
+    /// A folder that hangs takes only one thread.
+    early_turn: tokio::sync::Mutex<()>,
     /// Changes after each hearing.
     heard: watch::Sender<()>,
 }
@@ -67,6 +75,8 @@ impl Intake {
             bench: bench.into(),
             inlet: Inlet::new(kept, Arc::new(answers::Desk(station))),
             has_looked: false.into(),
+            early: Mutex::default(),
+            early_turn: Default::default(),
             unbegun: Mutex::default(),
             plain_meter: Mutex::default(),
             heard: watch::Sender::default(),
@@ -79,11 +89,9 @@ fn strays(troubles: &Troubles, config: &Config) -> BTreeMap<String, String> {
     let strays = troubles.strays.iter().filter(|it| {
         !(it.is_passed && is_noted(&it.file) || it.file == TIE_SWITCHES && config.ties.is_empty())
     });
-    let fault = (troubles.fault.iter()).map(|it| (WHOLE_FOLDER.into(), it.clone()));
-    (strays
+    strays
         .map(|it| (it.file.clone(), it.cause.clone()))
-        .chain(fault))
-    .collect()
+        .collect()
 }
 
 impl Station {
@@ -100,15 +108,21 @@ impl Station {
     /// Documents that are `sent` are on trial, for which any copy may judge.
     fn hear_documents(&self, judge: &mut Judge, first: &First, sent: &[Document]) -> Vec<Current> {
         let mut strays = strays(&self.inlet().troubles().borrow(), &self.config);
+        let (holdings, horizon) = (self.kept.holdings(), self.horizon.borrow().clone());
         let unbegun = lock(&self.intake.unbegun).clone();
-        let unbegun = unbegun.filter(|_| !self.kept.holdings().has_begun());
-        strays.extend(unbegun.map(|it| (WHOLE_FOLDER.into(), it)));
-        let horizon = self.horizon.borrow().clone();
+        let early = lock(&self.intake.early);
+        let fault = (early.fault.clone()).or(unbegun.filter(|_| !holdings.has_begun()));
+        strays.extend(fault.map(|it| (WHOLE_FOLDER.into(), it)));
+        let unkept = early
+            .documents()
+            .filter(|it| holdings.digests(&it.id.name).is_empty());
+        let unkept = Vec::from_iter(unkept.chain(sent).cloned());
+        drop(early);
         judge.hear(Hearing {
             is_complete: self.intake.has_looked.load(SeqCst),
-            holdings: &self.kept.holdings(),
+            holdings: &holdings,
             first,
-            sent,
+            unkept: &unkept,
             strays: &strays,
             horizon: &horizon,
             now: self.now(),
@@ -146,13 +160,10 @@ impl Station {
         }
     }
 
-    /// Keeps and judges whatever is ready in the folder, unless that doesn't answer.
+    /// Judges whatever is ready in the folder, unless that can't be read.
     pub(super) async fn take_in(self: &Arc<Self>) {
-        let mut troubles = self.inlet().troubles();
-        tokio::select! {
-            biased;
-            () = self.inlet().look() => {}
-            _ = troubles.wait_for(|it| it.fault.is_some()) => {}
+        if timeout(KEEPING, self.inlet().look()).await.is_err() {
+            _ = timeout(GIVING_UP, self.read_early(true)).await;
         }
         self.intake.has_looked.store(true, SeqCst);
         self.blocking(Station::judge).await;
@@ -164,6 +175,7 @@ impl Station {
             biased;
             never = self.inlet().run() => never,
             never = self.keep_judging() => never,
+            never = self.keep_reading_early() => never,
             never = self.keep_verdicts_saved() => never,
         }
     }
@@ -172,7 +184,9 @@ impl Station {
         let (mut holdings, mut troubles) = (self.kept.watch(), self.inlet().troubles());
         loop {
             holdings.mark_unchanged();
-            let alarms = Vec::from_iter(troubles.borrow_and_update().alarms.values().cloned());
+            let Troubles { alarms, fault, .. } = troubles.borrow_and_update().clone();
+            let alarms = Vec::from_iter(alarms.into_values());
+            self.fault(WHOLE_FOLDER, fault);
             self.warn(REVISIONS, (!alarms.is_empty()).then(|| alarms.join("; ")));
             self.blocking(Station::judge).await;
             tokio::select! {

@@ -32,6 +32,11 @@ fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
         ("network.m", "\0\0\0".into(), false),
         ("devices.csv", format!("{DEVICES}\noops"), false),
         ("outages.csv", "id\nfram".into(), false),
+        (
+            "switching.csv",
+            "branch,closed,from\n1,1,2027-06-02T00:00:00Z".into(),
+            false,
+        ),
         ("switching.csv", "branch,closed\n9,0".into(), false),
     ];
     for (name, text, lasts) in bad {

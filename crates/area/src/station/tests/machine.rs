@@ -37,6 +37,8 @@ pub fn finish<T: Send>(work: impl Future<Output = T> + Send) -> T {
 /// Looks at the folder, judges what is kept, and saves the verdicts.
 pub fn take_in(station: &Arc<Station>) {
     finish(async {
+        // However slow the disk is, no test has to wait for a second look.
+        station.inlet().look().await;
         station.take_in().await;
         // A test may have broken the disk.
         station.save_verdicts().await.ok();

@@ -202,6 +202,33 @@ fn a_list_in_the_folder_counts_only_once_it_has_its_marker() {
 }
 
 #[test]
+fn a_list_counts_though_the_disk_keeps_it_from_being_kept() {
+    let rig = Rig::with_readings();
+    rig.put("outages.csv", "id");
+    let path = |name| rig.folder.path().join(name);
+    fs::create_dir(path("kept/draft")).unwrap();
+    fs::write(path("outages@2.csv"), "id\nfarm").unwrap();
+    fs::write(path("outages@2.csv.ready"), "").unwrap();
+    finish(rig.station.read_early(true));
+    for _ in 0..2 {
+        take_in(&rig.station);
+        assert!(
+            rig.in_force()
+                .value
+                .as_ref()
+                .unwrap()
+                .outages
+                .contains("farm")
+        );
+        assert_eq!(rig.station.kept.holdings().of("outages.csv").count(), 1);
+        assert_eq!(
+            rig.read("outages.csv") == "id",
+            fs::remove_dir(path("kept/draft")).is_ok()
+        );
+    }
+}
+
+#[test]
 fn a_sender_whose_numbers_fall_is_told_so() {
     let rig = Rig::with_readings();
     rig.digest().unwrap();
