@@ -1,6 +1,6 @@
 # Which copy has the newer inputs
 
-[The delivery log](deliveries.md) has since replaced these dates. The witness and the boot's ID remain.
+[The delivery log](deliveries.md) replaced these dates, and [numbered documents](pair-documents.md) have replaced that. The witness and the boot's ID remain.
 
 ## The problem
 

@@ -8,4 +8,4 @@ State: fixed. Rank 1.
   A standby that was killed just after a shipment took its own writes for a restore, and a list with an old date that came soon after for part of it (697).
 - **Fix:** The registry gets the span's start, and the receipt keeps its end, so whatever falls between raises an alarm. A list that came clearly after the rest of a copy isn't called old for its date.
 - **Cost:** `flexgate inputs` shows such a file with the date of the one before it. A file in a folder that was restored with new dates needs a new delivery if the registry then goes back past it.
-- **Test:** `a_list_that_is_found_at_a_start_is_not_misordered`, in both `histories.rs`.
+- **Test:** `no_document_that_got_200_is_lost_or_undone`, in `crates/simulation/tests/seeds.rs`. [Numbered documents](../pair-documents.md) have since replaced that fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The standby's other files had been placed less than 10 s before, and its journal didn't have that. So all passed for one restore.
 - **Fix:** A list that was written clearly after the required files were placed is no part of their copy.
 - **Cost:** A restore that gives new dates and [stalls before its list](slow-restore-holds-successor.md) now conflicts without its journal too.
-- **Test:** `a_successor_uses_what_came_to_it_alone_or_holds`, in `crates/area/src/station/tests/histories.rs`.
+- **Test:** `no_document_that_got_200_is_lost_or_undone`, in `crates/simulation/tests/seeds.rs`. [Numbered documents](../pair-documents.md) have since replaced that fix.

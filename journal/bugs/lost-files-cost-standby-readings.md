@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The readings' loss was shipped as a removal.
 - **Fix:** [A loss has no date](../standby-inputs.md), so it outdates nothing.
 - **Cost:** A reading that is removed on purpose, from the active copy alone, stays on the standby until it is too old.
-- **Test:** `files_that_the_active_machine_has_lost_are_not_refused_on_the_standby` in `crates/area/src/station/tests/pair.rs`, which now loses the readings too.
+- **Test:** `documents_that_the_active_machine_has_lost_come_back_from_the_standby`, in `crates/area/src/station/tests/pair.rs`. [Numbered documents](../pair-documents.md) have since replaced that fix.

@@ -206,8 +206,8 @@ impl Holdings {
                 facts.push(Fact::Retired(id));
             }
         }
-        let held = self.accepted.iter().filter(|it| self.get(it).is_some());
-        facts.extend(held.chain(self.lost()).cloned().map(Fact::Accepted));
+        // One whose bytes were lost may come back from the other copy.
+        facts.extend(self.accepted.iter().cloned().map(Fact::Accepted));
         facts
     }
 }

@@ -124,6 +124,15 @@ impl Kept {
         .await
     }
 
+    /// Those that were set aside, and that nobody has removed since.
+    pub async fn replaced(&self) -> io::Result<Vec<Id>> {
+        let names = offload(&self.disk, |disk| disk.list(REPLACED)).await?;
+        Ok(names
+            .iter()
+            .filter_map(|it| Some(layout::parse(it)?.0))
+            .collect())
+    }
+
     /// Makes the disk and the memory agree, as after the folder was restored or replaced. Each gets
     /// what it lacks.
     pub async fn mend(&self) -> io::Result<()> {

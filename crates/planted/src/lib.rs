@@ -28,6 +28,14 @@ pub enum Bug {
     VoteBeforePayloads,
     /// 8: a schedule may rest on any version of the inputs.
     OldInputsUsed,
+    /// 9: a copy works though it lacks a document that the registry has noted.
+    NoteUnheeded,
+    /// 9: the active copy notes only what it has itself.
+    NoteFalls,
+    /// 10: a document gets 200 before the registry has noted it.
+    AnsweredBeforeNote,
+    /// 10: a document gets 200 before the standby has synced it.
+    AnsweredOnOneDisk,
 }
 
 #[cfg(feature = "enabled")]

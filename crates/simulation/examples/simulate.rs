@@ -5,8 +5,9 @@ use std::time::Instant;
 
 use clap::Parser;
 use flexgate_simulation::{
-    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_horizon, simulate_hung,
-    simulate_orders, simulate_pair, simulate_plant, simulate_rough,
+    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_documents,
+    simulate_horizon, simulate_hung, simulate_orders, simulate_pair, simulate_plant,
+    simulate_rough,
 };
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
@@ -41,6 +42,9 @@ struct Args {
     /// Deliver inputs, and move old history to faulty stores as well
     #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant"])]
     horizon: bool,
+    /// Deliver numbered documents to a real station and its standby instead
+    #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant", "horizon"])]
+    documents: bool,
 }
 
 fn main() -> ExitCode {
@@ -55,11 +59,13 @@ fn main() -> ExitCode {
         rough,
         hung,
         horizon,
+        documents,
     } = Args::parse();
     let simulate = match (bad_input, orders) {
         (true, _) => simulate_bad_input,
         (_, true) => simulate_orders,
         _ if deliveries => simulate_deliveries,
+        _ if documents => |seed| simulate_documents(seed).0,
         _ if hung && standby => |seed| simulate_hung(seed, 2).0,
         _ if hung => |seed| simulate_hung(seed, 1).0,
         _ if rough && standby => |seed| simulate_rough(seed, 2).0,

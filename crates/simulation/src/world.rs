@@ -18,6 +18,7 @@ use summary::Digest;
 use tokio::task::JoinHandle;
 
 use crate::network::{Arrival, SharedNetwork};
+use crate::plant::Host;
 use crate::process::{Process, TICK, result_of};
 use crate::scheduler;
 use crate::site::BoxSite;
@@ -274,6 +275,8 @@ impl World {
         if matches!(loss, Loss::Rollback | Loss::Wipe) {
             (machine.harmed_at, machine.forgets_a_boot) = (Some(now), true);
         }
+        let host = self.sites.get(name).and_then(|it| it.plant().host.clone());
+        (host.iter().filter(|_| loss != Loss::Process)).for_each(Host::cut_power);
         self.network.lock().reset_connections(name);
     }
 
@@ -471,6 +474,13 @@ impl World {
         let result = self.run_until(limit, |_| result_of(&mut task));
         task.abort();
         result
+    }
+
+    /// Starts a future within a machine's process, which it dies with.
+    pub(crate) fn spawn_in(&self, name: &str, future: impl Future<Output = ()> + 'static) {
+        if let Some(running) = &self.machines[name].running {
+            running.process.spawn(future);
+        }
     }
 
     pub(crate) fn machine(&mut self, name: &str) -> &mut Machine {

@@ -3,11 +3,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use flexgate_simulation::{Loss, Verdict, World, simulate, simulate_deliveries};
+use flexgate_simulation::{
+    Loss, Verdict, World, simulate, simulate_deliveries, simulate_documents,
+};
 use objects::Condition;
 use planted::Bug;
 use promises::Promise;
 use protocol::{Error, Role, Submission};
+use rayon::prelude::*;
 use registry::{Holding, Packs};
 use summary::Summary;
 
@@ -71,6 +74,22 @@ fn a_schedule_from_old_inputs_is_caught() {
     planted::plant(Some(Bug::OldInputsUsed));
     let mut violations = (0..100).flat_map(|seed| simulate_deliveries(seed).violations);
     assert!(violations.any(|it| it.promise == Promise::Inputs));
+}
+
+#[test]
+fn each_breach_of_the_rules_for_documents_is_caught() {
+    let breaches = [
+        (Bug::AnsweredOnOneDisk, "is not on disk"),
+        (Bug::AnsweredBeforeNote, "is not noted"),
+        (Bug::NoteFalls, "the note fell"),
+        (Bug::NoteUnheeded, "works without"),
+    ];
+    breaches.into_par_iter().for_each(|(bug, sign)| {
+        planted::plant(Some(bug));
+        let mut failures = (0..32).flat_map(|seed| simulate_documents(seed).0.failures);
+        assert!(failures.any(|it| it.contains(sign)), "{bug:?}");
+        planted::plant(None);
+    });
 }
 
 fn play(scenario: fn(&mut World), bug: Option<Bug>, seed: u64) -> Verdict {

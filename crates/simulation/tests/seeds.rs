@@ -1,8 +1,8 @@
 //! Random runs: the shipping code keeps every promise.
 
 use flexgate_simulation::{
-    simulate, simulate_bad_input, simulate_deliveries, simulate_horizon, simulate_hung,
-    simulate_orders, simulate_pair, simulate_plant, simulate_rough,
+    simulate, simulate_bad_input, simulate_deliveries, simulate_documents, simulate_horizon,
+    simulate_hung, simulate_orders, simulate_pair, simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
 
@@ -72,7 +72,19 @@ fn a_plant_that_obeys_two_copies_does_too_and_the_standby_takes_over() {
 }
 
 #[test]
-fn so_does_one_with_more_equipment_under_more_faults() {
+fn no_document_that_got_200_is_lost_or_undone() {
+    let run = |seed| {
+        let (verdict, answered) = simulate_documents(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+        answered
+    };
+    let answered: usize = (0..16).into_par_iter().map(run).sum();
+    // An area that gave no 200 would break no promise either.
+    assert!(answered > 16 * 5, "{answered}");
+}
+
+#[test]
+fn a_plant_with_more_equipment_stays_within_its_limits_under_more_faults() {
     let run = |seed| {
         let (verdict, followed) = simulate_rough(seed, 1 + seed as usize / 8);
         assert!(verdict.is_clean(), "seed {seed}: {verdict}");

@@ -174,10 +174,14 @@ impl<S: Site> Agent<'_, S> {
     async fn note_inputs(&self) -> Result<Infallible, Error> {
         let mut noted = self.view().inputs;
         loop {
-            noted = self.site.next_inputs(&noted).await;
-            // A registry that is being upgraded may not take it yet.
-            while survive(persist(|| self.session.note_inputs(noted.clone())).await)?.is_none() {
-                tokio::time::sleep(HUNG_AFTER).await;
+            let next = self.site.next_inputs(&noted).await;
+            match survive(persist(|| self.session.note_inputs(next.clone())).await)? {
+                Some(()) => {
+                    noted = next;
+                    self.site.inputs_noted();
+                }
+                // A registry that is being upgraded may not take it yet.
+                None => tokio::time::sleep(HUNG_AFTER).await,
             }
         }
     }

@@ -213,10 +213,13 @@ pub trait Site: Send + Sync {
     /// What an active copy last had the registry note of its inputs.
     fn hear_inputs(&self, _noted: &[u8]) {}
 
-    /// What the registry should note, once that differs from what it has.
+    /// What the registry should note, once that differs from what it has, or a sender waits for it.
     fn next_inputs(&self, _noted: &[u8]) -> impl Future<Output = Vec<u8>> + Send {
         std::future::pending()
     }
+
+    /// The registry has taken the last of those.
+    fn inputs_noted(&self) {}
 
     /// Returns when [`Site::confer`] has new tokens.
     fn given_way(&self) -> impl Future<Output = ()> + Send {

@@ -44,7 +44,7 @@ pub use pair::{Remote, hand_over};
 use record::Journal;
 use search::Case;
 use solver::Solver;
-use state::{Command, Event, Job, State, Witnessed};
+use state::{Command, Event, Job, Note, State};
 
 use crate::agent::MeterLog;
 use crate::{Config, Status};
@@ -121,7 +121,8 @@ pub struct Station {
     /// More may join them while one is on its way.
     queued_switches: Mutex<Vec<inputs::Switch>>,
     /// What the registry should witness, once this copy is active.
-    to_witness: watch::Sender<Option<Witnessed>>,
+    to_witness: watch::Sender<Option<Note>>,
+    notary: pair::Notary,
 
     area: String,
     config: Config,
@@ -203,6 +204,22 @@ impl Station {
         (self.around.clocks)()
     }
 
+    /// The incarnation that the registry has given it, unless it has heard of a later one.
+    pub fn confirmed_as(&self) -> Option<u64> {
+        self.step(|it| it.to_witness().and(it.runs_as()))
+    }
+
+    /// Those of the model, the lists and the forecast's rows, and those with the latest readings.
+    pub fn documents_in_use(&self) -> Vec<documents::Id> {
+        let (own, holdings) = (self.revision.borrow().clone(), self.kept.holdings());
+        let meter = holdings
+            .of(inputs::METER)
+            .find(|it| it.id.name.revision == own.meter.0);
+        let charges = own.charges.used().map(|it| &it.id);
+        let ids = own.used.iter().map(|it| &it.id).chain(charges);
+        ids.chain(meter.map(|it| &it.id)).cloned().collect()
+    }
+
     /// The newest instruction, as JSON. It may be megabytes, so it is read only when asked for.
     pub(crate) async fn latest(self: &Arc<Self>) -> Option<String> {
         let unwritten = self.instructed.borrow().clone();
@@ -218,6 +235,15 @@ impl Station {
         self.blocking(|station| outputs::read_running(&station.outputs))
             .await
     }
+}
+
+/// By file, the highest revision in a note of the registry's.
+pub fn noted_revisions(note: &[u8]) -> std::collections::BTreeMap<String, documents::Revision> {
+    let note = Note::decode(note);
+    note.cited()
+        .iter()
+        .map(|it| (it.file.clone(), it.revision))
+        .collect()
 }
 
 /// Wakes nobody if the value is the same.

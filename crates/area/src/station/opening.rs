@@ -134,6 +134,7 @@ impl Station {
             ask_time: Notify::new(),
             time_asked: watch::Sender::default(),
             to_witness: watch::Sender::default(),
+            notary: Default::default(),
             area: area.into(),
             config: config.clone(),
             meter_log: Arc::new(MeterLog::open(around.disk.clone())),

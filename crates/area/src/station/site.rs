@@ -17,7 +17,7 @@ use super::inputs::CHARGE;
 use super::pair::Role;
 use super::record::{Duty, Orders};
 use super::search::{self, Case, Checked};
-use super::state::{Event, State, Witnessed};
+use super::state::{Event, Note, State};
 use super::{Station, lock};
 use crate::agent::{
     Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study, proof_path,
@@ -230,15 +230,15 @@ impl Site for Arc<Station> {
     }
 
     fn hear_inputs(&self, noted: &[u8]) {
-        self.post.send(Event::Witnessed(Witnessed::decode(noted)));
+        self.post.send(Event::Noted(Note::decode(noted)));
     }
 
     async fn next_inputs(&self, noted: &[u8]) -> Vec<u8> {
-        let noted = Witnessed::decode(noted);
-        let mut own = self.to_witness.subscribe();
-        let news = own.wait_for(|it| it.iter().any(|it| *it != noted)).await;
-        let news = news.expect("the station holds the sender").clone();
-        news.unwrap_or_default().encode()
+        self.next_note(noted).await
+    }
+
+    fn inputs_noted(&self) {
+        self.notary.grant();
     }
 
     async fn given_way(&self) {

@@ -1,4 +1,4 @@
-//! The machine that a real station runs on: its clocks, and an input folder that needs no disk or thread.
+//! The machine that a real station runs on: its clocks, and the disk of its input folder.
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use area::Config;
-use area::station::{Folder, Now, Reader, Remote, Revision, Station, Surroundings};
-use disk::Disk;
-use inbox::{Arrival, Content, File, Files, GivesWay, Reader as _, Snapshot, Way};
+use area::station::{Now, Remote, Station, Surroundings};
+use disk::{Disk, SimulatedDisk};
+use documents::{Holdings, Kept, MARKER, Name};
 use jiff::{SignedDuration, Timestamp};
 use protocol::{Caller, Client, Error, Identity, Role};
 
@@ -23,110 +23,39 @@ pub struct Host {
     machine: Arc<Mutex<Machine>>,
 }
 
-#[derive(Default)]
 pub struct Machine {
     /// Time that has passed for everyone, with no process running.
     pub skipped: Duration,
     pub clock_error: SignedDuration,
     pub boots: u32,
-    pub folder: Files,
-    /// The station's copy of the files in force, which shares the fate of its disk.
-    pub saved: Files,
-    inbox: Option<Arc<Inbox>>,
+    /// It is apart from the state's disk, so a fault may strike either or both.
+    pub folder: Arc<SimulatedDisk>,
     station: Weak<Station>,
 }
 
-struct Inbox {
-    host: Host,
-    reader: Reader,
-    /// With what the folder then held.
-    revision: Mutex<(Revision, Files)>,
-}
+/// Forgets the station when its process dies.
+struct Running<'a>(&'a Host);
 
-impl Inbox {
-    fn last(&self) -> MutexGuard<'_, (Revision, Files)> {
-        self.revision.lock().expect("a simulated task panicked")
-    }
-
-    /// Judges the folder after the set in force, or after an `imposed` one. Its changes came that `way`.
-    fn accept(&self, way: Way, imposed: Option<Revision>) {
-        let files = self.host.machine().folder.clone();
-        let ((revision, before), time) = (&mut *self.last(), self.host.now().files);
-        let mut new = inbox::accept(&self.reader, &files, imposed.as_ref().unwrap_or(revision));
-        for name in self.reader.names(&files) {
-            let arrival = match (files.get(&name), revision.arrivals.get(&name)) {
-                (file, Some(known)) if file == before.get(&name) => *known,
-                (None, None) => Arrival::MISSING,
-                (None, Some(_)) => Arrival::at(Content::Removed, way, time),
-                (Some(file), _) => Arrival {
-                    between: (way != Way::Found).then_some([time; 2]),
-                    ..Arrival::at(Content::of(&file.bytes), way, file.delivered)
-                },
-            };
-            new.arrivals.insert(name, arrival);
-        }
-        *before = files;
-        if (&new.files, &new.refused, &new.arrivals)
-            != (&revision.files, &revision.refused, &revision.arrivals)
-        {
-            *revision = new.into();
-            self.host.machine().saved = revision.files.clone();
-            self.reader.take(revision);
-        }
-    }
-}
-
-impl Folder for Inbox {
-    fn take_in(self: Arc<Self>) {
-        self.accept(Way::Watched, None);
-    }
-
-    fn reconsider(self: Arc<Self>) {
-        self.take_in();
-    }
-
-    /// They are saved as they come into force.
-    fn save(&self) {}
-
-    fn can_read(&self, name: &str) -> bool {
-        self.host.machine().folder.contains_key(name)
-    }
-
-    fn impose(&self, files: &Files, gives_way: &GivesWay) -> Result<(), String> {
-        let (revision, mut folder) = self.last().clone();
-        let value = self.reader.parse(files, revision.in_force())?;
-        for name in self.reader.names(files) {
-            if gives_way(&name, folder.get(&name)) {
-                folder.remove(&name);
-                folder.extend(files.get(&name).map(|it| (name, it.clone())));
-            }
-        }
-        self.host.machine().folder = folder;
-        self.accept(
-            Way::Imposed,
-            Some(Snapshot::of(files.clone(), Ok(value.into())).into()),
-        );
-        Ok(())
-    }
-}
-
-/// Ends the watch on the folder when its process dies.
-struct Watch<'a>(&'a Host);
-
-impl Drop for Watch<'_> {
+impl Drop for Running<'_> {
     fn drop(&mut self) {
-        self.0.machine().inbox = None;
         self.0.machine().station = Weak::new();
     }
 }
 
 impl Host {
-    pub fn new(name: &'static str, config: Config, network: SharedNetwork) -> Self {
+    pub fn new(name: &'static str, config: Config, network: SharedNetwork, seed: u64) -> Self {
+        let machine = Machine {
+            skipped: Duration::ZERO,
+            clock_error: SignedDuration::ZERO,
+            boots: 0,
+            folder: SimulatedDisk::new(seed).into(),
+            station: Weak::new(),
+        };
         Self {
             name,
             config: config.into(),
             network,
-            machine: Arc::default(),
+            machine: Arc::new(machine.into()),
         }
     }
 
@@ -183,20 +112,28 @@ impl Host {
         }
     }
 
-    pub fn deliver(&self, name: &str, text: &str) {
-        let file = File::new(text.as_bytes().into(), self.now().files);
-        self.machine().folder.insert(name.into(), file);
-        self.ring();
+    pub fn folder(&self) -> Arc<SimulatedDisk> {
+        self.machine().folder.clone()
     }
 
-    pub fn remove(&self, name: &str) {
-        self.machine().folder.remove(name);
-        self.ring();
+    pub fn cut_power(&self) {
+        let folder = self.folder().after_power_cut();
+        self.machine().folder = folder.into();
     }
 
-    fn ring(&self) {
-        let inbox = self.machine().inbox.clone();
-        inbox.into_iter().for_each(Folder::take_in);
+    /// The documents that would outlast a power cut.
+    pub fn synced(&self) -> Holdings {
+        Holdings::read(&self.folder().synced()).expect("a copy of a disk has no faults")
+    }
+
+    /// Puts a file in the folder, as a careful sender does. A full disk may not take it.
+    pub fn write(&self, name: &str, text: &str) -> std::io::Result<()> {
+        disk::replace(&*self.folder(), name, text.as_bytes())
+    }
+
+    pub fn deliver(&self, name: &Name, text: &str) -> std::io::Result<()> {
+        self.write(&name.to_string(), text)?;
+        self.write(&format!("{name}{MARKER}"), "")
     }
 
     pub async fn run(
@@ -214,28 +151,15 @@ impl Host {
             boot: format!("{} {}", self.name, self.machine().boots),
             other: (self.config.standby.as_ref()).map(|it| self.remote(&it.peer)),
         };
-        let (station, jobs, inbox) = Station::new(area, &self.config, around, |it| self.open(it));
-        self.machine().inbox = Some(inbox);
+        let opened = Kept::open(self.folder()).await;
+        let kept = opened.map_err(|it| Error::Unknown(it.to_string()))?;
+        let (station, jobs) = Station::new(area, &self.config, around, kept);
         self.machine().station = Arc::downgrade(&station);
-        let _watch = Watch(self);
+        let _running = Running(self);
         tokio::select! {
             biased;
             never = station.run(jobs, client) => match never {},
             stop = area::agent::run(area, client, disk, &station, false) => stop,
         }
-    }
-
-    fn open(&self, reader: Reader) -> Arc<Inbox> {
-        let unread = Snapshot::of(Files::new(), Err("it has not been read".into()));
-        let saved = self.machine().saved.clone();
-        let saved = Arc::new(inbox::accept(&reader, &saved, &unread));
-        reader.take(&saved);
-        let inbox = Arc::new(Inbox {
-            host: self.clone(),
-            reader,
-            revision: Mutex::new((saved, Files::new())),
-        });
-        inbox.accept(Way::Found, None);
-        inbox
     }
 }

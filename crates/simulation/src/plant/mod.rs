@@ -3,6 +3,7 @@
 //! Each round skips up to three minutes, plays one change of input and one fault, and gives the station
 //! the 3 s that it promises. The plant then judges every period that has outputs.
 
+mod deliveries;
 mod feeder;
 mod host;
 mod hung;
@@ -10,15 +11,18 @@ mod pair;
 mod returns;
 mod rough;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;
 
+use documents::{Name, Revision};
 use grid::Complex;
 use jiff::SignedDuration;
 use protocol::calls::Span;
 use rand::Rng;
 
+pub use deliveries::simulate_documents;
 use feeder::{Feeder, start_of};
 pub use host::Host;
 
@@ -41,14 +45,18 @@ struct Run {
     hosts: Vec<Host>,
     /// The copy that has named each incarnation.
     writers: BTreeMap<u64, usize>,
+    /// A registry that has been restored gives the same incarnations again.
+    is_registry_restored: bool,
     feeder: Feeder,
     /// How long before its period a gate closes, and the first period of the open cycle.
     lead: SignedDuration,
     open: i32,
     /// No gate closes before this.
     gates_from: jiff::Timestamp,
-    /// What a rollback brings back, besides the disk: the inputs in force and the outputs.
-    snapshots: [(inbox::Files, [Option<Vec<u8>>; 3]); 2],
+    /// The outputs that a rollback brings back, besides the disk.
+    snapshots: [[Option<Vec<u8>>; 3]; 2],
+    /// The last that any document was given.
+    revision: Cell<u64>,
     /// By cycle, each exchange that scheduled outputs were seen to make.
     made: BTreeMap<u64, Vec<Complex>>,
 }
@@ -141,7 +149,7 @@ impl Run {
                 listen: name.into(),
                 peer: COPIES[1 - copy].into(),
             });
-            let host = Host::new(name, config, world.network.clone());
+            let host = Host::new(name, config, world.network.clone(), seed + copy as u64);
             world.sites[name].plant().host = Some(host.clone());
             host
         };
@@ -158,7 +166,9 @@ impl Run {
             open: 0,
             gates_from: start_of(0),
             writers: BTreeMap::new(),
+            is_registry_restored: false,
             snapshots: Default::default(),
+            revision: Cell::new(0),
             made: BTreeMap::new(),
             world,
             hosts,
@@ -172,7 +182,24 @@ impl Run {
     }
 
     fn deliver(&self, name: &str, text: &str) {
-        self.hosts.iter().for_each(|it| it.deliver(name, text));
+        self.deliver_to(&[0, 1][..self.hosts.len()], name, text);
+    }
+
+    /// Until the area first starts, files have plain names.
+    fn deliver_to(&self, copies: &[usize], file: &str, text: &str) {
+        let name = (!self.world.now().is_zero()).then(|| self.next_name(file));
+        for host in copies.iter().map(|it| &self.hosts[*it]) {
+            let written = match &name {
+                Some(name) => host.deliver(name, text),
+                None => host.write(file, text),
+            };
+            written.expect("its folder has room");
+        }
+    }
+
+    fn next_name(&self, file: &str) -> Name {
+        self.revision.set(self.revision.get() + 1);
+        Name::new(file, Revision::numbered(self.revision.get()))
     }
 
     fn forecast(&self, first: i32) {
@@ -259,15 +286,11 @@ impl Run {
             }
             3..7 => {
                 world.back_up(name);
-                self.snapshots[copy] = (
-                    host.machine().saved.clone(),
-                    files.each_ref().map(|it| fs::read(it).ok()),
-                );
+                self.snapshots[copy] = files.each_ref().map(|it| fs::read(it).ok());
             }
             7..9 => {
                 world.kill(name, Loss::Rollback);
-                host.machine().saved = self.snapshots[copy].0.clone();
-                outputs = Some(self.snapshots[copy].1.clone());
+                outputs = Some(self.snapshots[copy].clone());
             }
             9 => self.wipe(copy),
             10 => world.set_cut(name, true),
@@ -300,7 +323,6 @@ impl Run {
 
     fn wipe(&mut self, copy: usize) {
         self.world.kill(COPIES[copy], Loss::Wipe);
-        self.hosts[copy].machine().saved.clear();
         if self.hosts.len() > 1 {
             let outputs = self.hosts[copy].outputs();
             _ = [outputs.with_file_name("pages"), outputs].map(fs::remove_dir_all);

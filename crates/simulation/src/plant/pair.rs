@@ -14,7 +14,7 @@ pub const TAKEOVER: Duration = Duration::from_secs(15);
 impl Run {
     /// The plant follows the copy that names the highest incarnation that it has ever seen, or else holds.
     pub(super) fn choose_copy(&mut self) {
-        if self.hosts.len() == 1 {
+        if self.hosts.len() == 1 || self.is_registry_restored {
             return;
         }
         let named = Vec::from_iter(self.hosts.iter().map(|it| it.named()));

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use disk::Disk;
 use rand::Rng;
 
 use super::pair::TAKEOVER;
@@ -21,8 +22,7 @@ impl Run {
             _ => self.restore_image(active),
         }
         self.settle();
-        let host = &self.hosts[self.followed()];
-        let status = host.station().map(|it| it.status.borrow().clone());
+        let status = self.status(self.followed());
         if !(self.has_newest(self.followed()) && status.iter().any(|it| it.refused.is_empty())) {
             let failure = format!("after fault {kind}, the newest input is lost: {status:?}");
             self.world.failures.push(failure);
@@ -35,11 +35,14 @@ impl Run {
         self.watch(2 * TAKEOVER);
     }
 
+    fn in_use(&self, copy: usize) -> Vec<documents::Id> {
+        let station = self.hosts[copy].station();
+        station.map(|it| it.documents_in_use()).unwrap_or_default()
+    }
+
     fn has_newest(&self, copy: usize) -> bool {
-        let in_force = &self.hosts[copy].machine().saved;
-        in_force
-            .get(NAME)
-            .is_some_and(|it| *it.bytes == *NEWEST.as_bytes())
+        let newest = summary::Digest::of(NEWEST.as_bytes());
+        (self.in_use(copy).iter()).any(|it| it.name.file == NAME && it.digest == newest)
     }
 
     fn lose(&mut self, copy: usize) {
@@ -48,11 +51,11 @@ impl Run {
         self.watch(2 * TAKEOVER);
     }
 
-    /// The active copy has no such file, and the standby restarts.
+    /// Only the standby is given the list, and it restarts.
     fn deliver_to_standby(&mut self, standby: usize) {
-        self.hosts.iter().for_each(|it| it.remove(NAME));
+        self.deliver(NAME, "id");
         self.watch(PROMISED);
-        self.hosts[standby].deliver(NAME, NEWEST);
+        self.deliver_to(&[standby], NAME, NEWEST);
         self.watch(PROMISED);
         self.world.kill(COPIES[standby], Loss::Process);
         self.world.start(COPIES[standby]);
@@ -60,13 +63,18 @@ impl Run {
         self.lose(1 - standby);
     }
 
+    /// The active copy's disk loses the bytes of its readings.
     fn lose_readings(&mut self, active: usize) {
-        self.hosts[active].deliver(NAME, NEWEST);
-        let names = ["meter.csv", "charge.csv"];
-        names.iter().for_each(|it| self.hosts[active].remove(it));
+        self.deliver_to(&[active], NAME, NEWEST);
+        let (names, folder) = (["meter.csv", "charge.csv"], self.hosts[active].folder());
+        for stored in folder.list(documents::KEPT).unwrap_or_default() {
+            if names.iter().any(|it| stored.ends_with(it)) {
+                _ = folder.remove(&format!("{}/{stored}", documents::KEPT));
+            }
+        }
         self.lose(active);
-        let in_force = self.hosts[1 - active].machine().saved.clone();
-        if !names.iter().all(|it| in_force.contains_key(*it)) {
+        let in_use = self.in_use(1 - active);
+        if !(names.iter()).all(|name| in_use.iter().any(|it| it.name.file == *name)) {
             self.world
                 .failures
                 .push("the standby lost its readings".into());
@@ -78,24 +86,21 @@ impl Run {
         let copy = active ^ usize::from(self.world.random.random_bool(0.3));
         let host = self.hosts[copy].clone();
         self.world.back_up(COPIES[copy]);
-        let inputs = host.machine().folder.clone();
+        let inputs = host.folder().after_power_cut();
         let files = FOLLOWED.map(|it| host.outputs().join(it));
         let outputs = files.each_ref().map(|it| fs::read(it).ok());
-        self.hosts[active].deliver(NAME, NEWEST);
-        if self.world.random.random_bool(0.5) {
-            self.hosts[1 - active].deliver(NAME, NEWEST);
-        }
+        let both = self.world.random.random_bool(0.5);
+        self.deliver_to(&[active, 1 - active][..1 + usize::from(both)], NAME, NEWEST);
         self.watch(PROMISED);
 
         self.world.kill(COPIES[1 - copy], Loss::Unsynced);
         self.world.kill(COPIES[copy], Loss::Rollback);
-        host.machine().saved = inputs.clone();
-        host.machine().folder = inputs;
+        host.machine().folder = inputs.into();
         host.machine().boots += self.world.random.random_range(0..2);
         super::put_back(&files, outputs);
         self.world.start(COPIES[copy]);
         self.watch(2 * TAKEOVER);
-        let status = host.station().map(|it| it.status.borrow().clone());
+        let status = self.status(copy);
         let knows = (status.iter()).any(|it| it.saved.is_none() && it.refused.contains_key(NAME));
         if !knows || (self.feeder.period()..self.open).any(|it| self.feeder.told(it).is_some()) {
             let failure = format!("an old disk runs on its old inputs: {status:?}");

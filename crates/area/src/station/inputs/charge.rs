@@ -161,7 +161,7 @@ impl Charges {
         self.documents.iter().filter(is_new).map(|it| &**it)
     }
 
-    pub(super) fn used(&self) -> impl Iterator<Item = &Delivered> {
+    pub fn used(&self) -> impl Iterator<Item = &Delivered> {
         self.in_use.iter().map(|place| &*self.documents[*place])
     }
 

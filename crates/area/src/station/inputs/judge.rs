@@ -252,6 +252,7 @@ impl Judge {
             switches: self.switches.rows(&self.ties),
             sightings: (sightings.into_iter().filter_map(|it| Some((it.0, it.1?)))).collect(),
             awaits_verdicts: false,
+            is_provisional: self.is_provisional(),
             forecasts,
         }
     }
@@ -454,5 +455,6 @@ fn is_same(one: &InForce, other: &InForce) -> bool {
         && Arc::ptr_eq(&one.charges, &other.charges)
         && (&one.files, &one.used, &one.refused) == (&other.files, &other.used, &other.refused)
         && (&one.meter, &one.switches) == (&other.meter, &other.switches)
+        && one.is_provisional == other.is_provisional
         && (came(one), one.awaits_verdicts) == (came(other), other.awaits_verdicts)
 }

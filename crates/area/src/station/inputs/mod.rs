@@ -94,6 +94,8 @@ pub struct InForce {
     pub sightings: BTreeMap<&'static str, Sighting>,
     /// Whether there may be documents that no active copy has judged.
     pub awaits_verdicts: bool,
+    /// Whether some are plain files, which may yet be mended in place.
+    pub is_provisional: bool,
 }
 
 impl InForce {

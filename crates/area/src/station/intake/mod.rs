@@ -225,6 +225,7 @@ impl Station {
         if !self.kept.holdings().has_begun() {
             self.begin().await?;
         }
+        self.accept_noted().await?;
         let holdings = self.kept.holdings();
         let (accepted, spent) = self
             .blocking(move |it| it.verdicts_to_save(&holdings))
@@ -267,7 +268,8 @@ impl Station {
             let mut bench = lock(&station.intake.bench);
             // A file that has just been moved is no longer there to be read.
             if !station.kept.holdings().has_begun() {
-                bench.is_first_changing = bench.first != first;
+                let ids = |it: &First| Vec::from_iter(it.documents.iter().map(|it| it.id.clone()));
+                bench.is_first_changing = ids(&bench.first) != ids(&first);
                 bench.first = first;
             }
             drop(bench);
@@ -289,6 +291,22 @@ impl Station {
             .map(|it| format!("the input folder can't be written: {it}"));
         self.blocking(Station::judge).await;
         begun
+    }
+
+    /// For a waiting copy that is about to follow the other. Its plain files would count as refused from
+    /// then on, so they are kept unjudged, and give way to the other's like any that it had begun with.
+    pub(super) async fn keep_first_files(self: &Arc<Self>) -> io::Result<()> {
+        if self.kept.holdings().has_begun() || self.may_judge() {
+            return Ok(());
+        }
+        let read = self.blocking(|it| first::read(&**it.kept.disk(), &it.config, &it.around));
+        let documents = read.await.documents;
+        let mut files = Vec::from_iter(documents.iter().map(|it| it.id.name.file.clone()));
+        // A file outside the folder may be shared with other areas.
+        files.retain(|it| !it.contains('/'));
+        self.kept.keep(documents).await?;
+        let remove = move |disk: &dyn disk::Disk| files.iter().try_for_each(|it| disk.remove(it));
+        disk::offload(self.kept.disk(), remove).await
     }
 
     /// The first documents that are accepted and the others, if it is time to begin with them.

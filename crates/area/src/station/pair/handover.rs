@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Pair;
 use super::messages::{Remote, Request, Role};
+use super::sharing::OTHERS;
 use crate::agent::next_gate;
 use crate::station::state::{State, TICK};
 use crate::station::{Station, lock};
@@ -131,8 +132,10 @@ impl Station {
     pub(super) async fn give_way_if_unfit(self: &Arc<Self>, pair: &Pair, token: u64) -> Infallible {
         let (mut status, mut since) = (self.status.subscribe(), None);
         loop {
-            let lacks_proof = status.borrow_and_update().cannot_save("proof");
-            if !lacks_proof && !self.ask(State::is_unfit).await {
+            let cannot_save = |it| status.borrow_and_update().cannot_save(it);
+            if !["proof", "inputs", OTHERS].into_iter().any(cannot_save)
+                && !self.ask(State::is_unfit).await
+            {
                 since = None;
                 _ = status
                     .wait_for(|it| it.fault.is_some() || !it.refused.is_empty())

@@ -8,11 +8,11 @@ use summary::{Digest, Summary};
 use super::Pair;
 use crate::agent::{Proof, Setting, decode_proof, proof_path};
 use crate::archive::Private;
+use crate::station::Station;
 use crate::station::inputs::AGEING;
 use crate::station::record::{Model, Proved};
 use crate::station::search::Case;
-use crate::station::state::Event;
-use crate::station::{Station, lock};
+use crate::station::state::{Event, State};
 
 impl Station {
     pub(in crate::station) fn bequeath(&self, case: &Case, proof: &Proof) {
@@ -30,10 +30,11 @@ impl Station {
     /// Whether the active copy's summary answers this one's input too. It blocks.
     pub(in crate::station) fn has_inputs_of_summary(&self, pair: &Pair) -> bool {
         self.judge();
-        let _mirror = lock(&pair.mirror);
-        let is_unfit = self.step(|it| it.is_unfit());
+        let is_unfit = self.step(State::is_unfit);
         let refused = self.status.borrow().refused.clone();
-        !is_unfit && refused.keys().all(|it| AGEING.contains(&&**it))
+        !is_unfit
+            && refused.keys().all(|it| AGEING.contains(&&**it))
+            && pair.has_same_documents(&self.kept.holdings())
     }
 
     /// As [`crate::agent::Site::inherit`]. It blocks.

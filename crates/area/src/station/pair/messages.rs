@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Result, anyhow};
+use documents::{Document, Id, Inventory};
 use jiff::Timestamp;
 use protocol::{Error, Transport};
 use serde::de::DeserializeOwned;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use summary::Digest;
 
+use crate::station::inputs::Switch;
 use crate::station::record::Entry;
 
 #[derive(Serialize, Deserialize)]
@@ -22,6 +24,12 @@ pub enum Request {
     GiveWay(Vec<u64>, Option<Digest>),
     /// Answered with a [`Receipt`].
     Update(Update),
+    /// Answered with a [`Reply`].
+    Share(Offer),
+    /// Answered with whether the standby has synced them all as accepted.
+    Has(Vec<Id>),
+    /// A document was sent to the standby. Answered with what to tell its sender.
+    Judge(Id),
     /// Every file that the standby should have. Answered with those that it lacks.
     Offer(Lot, Vec<Item>),
     /// Part of a file, from this offset on.
@@ -61,8 +69,6 @@ pub struct CopyStatus {
     pub freshness: Freshness,
     /// The registry's.
     pub time: Timestamp,
-    /// The clock that stamps its files.
-    pub clock: SystemTime,
     /// Why the other copy lacks something that this one has.
     pub lag: Option<String>,
     /// The incarnation that its outputs name.
@@ -89,8 +95,36 @@ pub struct Update {
 pub struct Receipt {
     /// Whether the standby reaches the registry.
     pub is_in_touch: bool,
-    /// A network, forecast, list, switch or charge that it has otherwise than the sender.
-    pub other_file: Option<String>,
+    /// As [`crate::station::state::State::own_switches`].
+    pub switches: Vec<Switch>,
+}
+
+/// What one copy tells the other of its documents.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stock {
+    pub is_active: bool,
+    pub inventory: Inventory,
+    /// Of those that the other was last known to hold: each that it has retired, and whether as accepted.
+    pub spent: Vec<(Id, bool)>,
+    /// Of the same: each of revision 0 that it has never had.
+    pub strangers: Vec<Id>,
+    /// A first file that it has set aside, and that may have been a delivery.
+    pub replaced: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Offer {
+    pub stock: Stock,
+    /// Those that the last [`Reply`] wanted.
+    pub documents: Vec<Document>,
+    /// The present, by the clock that dated their arrival.
+    pub clock: SystemTime,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reply {
+    pub stock: Stock,
+    pub wanted: Vec<Id>,
 }
 
 /// Files that are offered together.
@@ -131,6 +165,8 @@ impl Remote {
     pub(super) async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         let (lane, room) = match &request {
             Request::Ask | Request::GiveWay(..) | Request::Update(_) => (RECORD, 0),
+            Request::Share(it) => (RECORD, it.documents.iter().map(|it| it.bytes.len()).sum()),
+            Request::Has(_) | Request::Judge(_) => ("answers", 0),
             Request::Compare(_) | Request::Describe(_) | Request::Read(..) => {
                 (Lot::Archive.name(), 0)
             }

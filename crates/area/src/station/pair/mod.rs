@@ -1,17 +1,21 @@
-//! Two copies of an area. The active one ships its journal, inputs and proofs to the one that waits, whose
-//! takeover is then no more than a restart on a disk that may be a little old.
+//! Two copies of an area. The active one ships its journal and proofs to the one that waits, and each gives
+//! the other its documents. A takeover is then no more than a restart on a disk that may be a little old.
 //!
 //! Only the registry makes a copy active. Nothing that is lost or late on this link can make an output
 //! unsafe: it only lengthens a gap. See `journal/standby.md`.
 
 mod archives;
 mod confirm;
+mod first;
 mod handover;
 mod heritage;
 mod messages;
+#[cfg(test)]
+mod model;
 mod names;
 mod receiver;
 mod sender;
+mod sharing;
 mod shelves;
 
 use std::collections::BTreeMap;
@@ -23,6 +27,7 @@ use summary::Digest;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
+pub use confirm::Notary;
 pub use handover::hand_over;
 use messages::{Freshness, Request};
 pub use messages::{Remote, Role};
@@ -66,11 +71,16 @@ pub struct Pair {
     /// By what it lacks: since when the standby has, and why.
     lags: Mutex<BTreeMap<&'static str, (Instant, String)>>,
     is_other_cut_off: AtomicBool,
-    /// Since when the standby has had some input that this copy lacks, and its name.
-    ahead: Mutex<Option<(Instant, String)>>,
+    /// What the other copy last said of its documents.
+    heard: watch::Sender<Option<messages::Stock>>,
+    /// Since when it has had one that this copy lacks.
+    ahead: Mutex<Option<(Instant, documents::Id)>>,
+    /// As [`messages::Stock::replaced`], of this copy.
+    replaced: Mutex<Option<String>>,
     /// When this copy was last active, or last got an update, by the boot clock.
     updated_at: Mutex<Option<Duration>>,
-    pub mirror: Mutex<receiver::Mirror>,
+    /// The number of the last update. It is held while one is taken.
+    pub mirror: Mutex<(u64, u64)>,
     stock: Mutex<shelves::Stock>,
 }
 
@@ -92,7 +102,9 @@ impl Pair {
             names: Default::default(),
             lags: Mutex::default(),
             is_other_cut_off: false.into(),
+            heard: watch::Sender::default(),
             ahead: Mutex::default(),
+            replaced: Mutex::default(),
             updated_at: Mutex::default(),
             mirror: Mutex::default(),
             stock: Mutex::default(),

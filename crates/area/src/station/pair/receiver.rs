@@ -19,12 +19,6 @@ use crate::status::{FALLBACK, STANDBY};
 /// An update is under way for about this long.
 const MOMENT: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
-pub struct Mirror {
-    /// Of the last update.
-    number: (u64, u64),
-}
-
 fn encode<T: Serialize>(reply: Result<T>) -> Bytes {
     let bytes = postcard::to_stdvec(&reply.map_err(|it| format!("{it:#}")));
     bytes.expect("it is plain data").into()
@@ -61,6 +55,9 @@ impl Station {
             Request::Update(update) => {
                 encode(self.blocking(move |it| it.take_update(&pair, update)).await)
             }
+            Request::Share(offer) => encode(self.take_share(&pair, offer).await),
+            Request::Has(ids) => encode(Ok(self.has_synced(&pair, &ids))),
+            Request::Judge(id) => encode(self.answer_relayed(&pair, &id).await),
             Request::Compare(all) => encode(
                 self.blocking(move |it| it.take_catalogue(&pair, &all))
                     .await,
@@ -101,7 +98,6 @@ impl Station {
                 && pair.has_answer_within(RECENT),
             freshness: pair.freshness(),
             time: self.horizon.borrow().clock.time(self.now()),
-            clock: self.now().files,
             lag: pair.lag(MOMENT),
             named: status.incarnation,
             saved_in: status.saved.as_ref().map(|it| it.cycle),
@@ -122,25 +118,26 @@ impl Station {
         self.warn(STANDBY, (!is_recent || !self.has_inputs()).then(text));
     }
 
-    /// The inputs go first, since a record may refer to them. It blocks.
+    /// It blocks.
     fn take_update(&self, pair: &Pair, update: Update) -> Result<Receipt> {
-        let (mut mirror, (incarnation, count)) = (lock(&pair.mirror), update.number);
+        let (mut last, (incarnation, count)) = (lock(&pair.mirror), update.number);
         let behind = pair.check_waiting()?;
         ensure!(incarnation >= behind, "incarnation {behind} has taken over");
         let is_next = match update.is_whole {
-            true => incarnation != mirror.number.0 || count > mirror.number.1,
-            false => update.number == (mirror.number.0, mirror.number.1 + 1),
+            true => incarnation != last.0 || count > last.1,
+            false => update.number == (last.0, last.1 + 1),
         };
         ensure!(is_next, "it has missed an update");
         ensure!(self.step(|it| it.is_waiting()), "it is about to take over");
         let afresh = update.is_whole.then_some(Entry::Afresh).into_iter();
         self.post
             .send(Event::Mirrored(afresh.chain(update.entries).collect()));
-        (mirror.number, *lock(&pair.updated_at)) = (update.number, Some(self.now().steady));
+        (*last, *lock(&pair.updated_at)) = (update.number, Some(self.now().steady));
+        let switches = self.step(|it| it.own_switches());
         self.check_updates(pair);
         Ok(Receipt {
             is_in_touch: pair.has_answer_within(ALARM_AFTER),
-            other_file: None,
+            switches,
         })
     }
 }

@@ -7,17 +7,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use documents::Holdings;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Pair;
 use super::messages::{Item, Lot, RECORD, Receipt, Request, Role, Update};
-use crate::station::inputs::TIE_SWITCHES;
 use crate::station::state::{Event, TICK};
-use crate::station::{Current, Station, lock};
+use crate::station::{Station, lock};
 use crate::status::STANDBY;
 
 /// An update goes at least this often, which finds a standby that has restarted.
-const UPDATE_EVERY: Duration = Duration::from_secs(2);
+pub const UPDATE_EVERY: Duration = Duration::from_secs(2);
+/// The copies compare their documents at least this often, in case the standby can't call.
+const SHARE_EVERY: Duration = Duration::from_secs(5);
 const OFFER_EVERY: Duration = Duration::from_mins(5);
 pub const PIECE_BYTES: u64 = 1 << 20;
 /// Longer than a standby takes to restart.
@@ -41,22 +43,56 @@ impl Pair {
     }
 
     /// Why the two have been out of step for some time.
-    fn trouble(&self) -> Option<String> {
+    fn trouble(&self, own: &Holdings) -> Option<String> {
         let address = &self.other.address;
-        let ahead = lock(&self.ahead).clone();
-        let lack = match (self.lag(ALARM_AFTER), ahead) {
+        let awaited = self.awaited(own);
+        let mut ahead = lock(&self.ahead);
+        ahead.take_if(|it| own.knows(&it.1) || awaited.is_none());
+        *ahead = ahead.take().or(awaited.map(|it| (Instant::now(), it)));
+        let lack = match (self.lag(ALARM_AFTER), &*ahead) {
             (Some(lag), _) => lag,
-            (_, Some((since, name))) if since.elapsed() >= ALARM_AFTER => {
+            (_, Some((since, id))) if since.elapsed() >= ALARM_AFTER => {
+                let name = &id.name;
                 return Some(format!(
-                    "the copy at {address} has another {name}: deliver it to both, or hand over"
+                    "the copy at {address} can't pass on {name}: mend its link to this one"
                 ));
             }
             _ if self.is_other_cut_off.load(Relaxed) => {
                 format!("the copy at {address} doesn't reach the registry")
             }
-            _ => return None,
+            _ => return self.remark_on_first_files(),
         };
         Some(format!("it has no standby: {lack}"))
+    }
+
+    fn remark_on_first_files(&self) -> Option<String> {
+        let theirs = (self.heard.borrow().as_ref()).and_then(|it| it.replaced.clone());
+        let theirs = theirs.map(|it| (it, format!("the copy at {}", self.other.address)));
+        let own = lock(&self.replaced).clone();
+        let (file, copy) = own.map(|it| (it, "this copy".into())).or(theirs)?;
+        Some(format!(
+            "{copy} began with another {file}, which is now in its kept/replaced: \
+             deliver that if it is the right one, and otherwise remove it"
+        ))
+    }
+
+    async fn update(&self, number: (u64, u64), is_whole: bool) -> Result<Receipt> {
+        let mut entries = None;
+        self.outbox.send_if_modified(|(record, unsent)| {
+            let unsent = unsent.replace(Vec::new());
+            entries = is_whole.then(|| record.entries()).or(unsent);
+            false
+        });
+        let mut entries = entries.context("it has fallen far behind")?;
+        entries.retain(|it| !it.is_local());
+        let update = Update {
+            number,
+            is_whole,
+            entries,
+        };
+        let receipt: Receipt = self.other.call(Request::Update(update)).await?;
+        self.is_other_cut_off.store(!receipt.is_in_touch, Relaxed);
+        Ok(receipt)
     }
 
     /// Makes one try at sending something. After a failure, it pauses.
@@ -90,20 +126,32 @@ impl Station {
             lock(&pair.ahead).take();
             let role = *roles.borrow_and_update();
             let Role::Active { incarnation, token } = role else {
-                if self.status.borrow().waiting.is_some() {
-                    self.check_updates(pair);
+                let watch = async {
+                    loop {
+                        if self.status.borrow().waiting.is_some() {
+                            self.check_updates(pair);
+                        }
+                        let now = self.now();
+                        let is_late = |it| now.steady > it + 2 * UPDATE_EVERY;
+                        if lock(&pair.updated_at).is_none_or(is_late) {
+                            self.meter_log.note_apart();
+                        }
+                        sleep(TICK).await;
+                    }
+                };
+                // A waiting copy sets its role anew every second.
+                tokio::select! {
+                    biased;
+                    _ = roles.wait_for(|it| matches!(it, Role::Active { .. })) => {}
+                    never = watch => return never,
+                    never = self.keep_sharing(pair) => return never,
                 }
-                let now = self.now();
-                if lock(&pair.updated_at).is_none_or(|it| now.steady > it + 2 * UPDATE_EVERY) {
-                    self.meter_log.note_apart();
-                }
-                _ = timeout(TICK, roles.changed()).await;
                 continue;
             };
             let watch = async {
                 loop {
                     *lock(&pair.updated_at) = Some(self.now().steady);
-                    self.warn(STANDBY, pair.trouble());
+                    self.warn(STANDBY, pair.trouble(&self.kept.holdings()));
                     if pair.lacks_update() {
                         self.meter_log.note_apart();
                     }
@@ -122,62 +170,39 @@ impl Station {
         }
     }
 
+    /// The documents go first, since a record may refer to them.
     async fn ship_record(self: &Arc<Self>, pair: &Pair, incarnation: u64) -> Infallible {
-        let (mut notes, mut revisions) = (pair.outbox.subscribe(), self.revision.subscribe());
-        let (mut sent, mut count) = (None, 0);
+        let (mut notes, mut holdings) = (pair.outbox.subscribe(), self.kept.watch());
+        let (mut is_whole, mut count, mut shared_at) = (true, 0, Instant::now());
         loop {
             notes.mark_unchanged();
-            revisions.mark_unchanged();
+            let has_news = pair.has_news(&holdings.borrow_and_update().clone());
             count += 1;
-            let is_whole = sent.is_none();
-            let update = self.update(pair, (incarnation, count), sent);
-            sent = pair.attempt(RECORD, update).await;
-            if sent.is_none() {
+            let update = async {
+                if is_whole || has_news || shared_at.elapsed() >= SHARE_EVERY {
+                    shared_at = Instant::now();
+                    self.share(pair).await?;
+                }
+                pair.update((incarnation, count), is_whole).await
+            };
+            let Some(Receipt { switches, .. }) = pair.attempt(RECORD, update).await else {
+                is_whole = true;
                 continue;
+            };
+            if !switches.is_empty() {
+                self.post.send(Event::OthersSwitches(switches));
             }
-            if is_whole {
+            if std::mem::take(&mut is_whole) {
                 pair.proofs.send_replace(());
                 pair.archive.send_replace(());
             }
             tokio::select! {
                 biased;
                 _ = notes.changed() => {}
-                _ = revisions.changed() => {}
+                _ = holdings.changed() => {}
                 () = sleep(UPDATE_EVERY) => {}
             }
         }
-    }
-
-    /// Takes the revision that the standby is known to have, and gives the one that it then has.
-    pub(in crate::station) async fn update(
-        self: &Arc<Self>,
-        pair: &Pair,
-        number: (u64, u64),
-        before: Option<Current>,
-    ) -> Result<Current> {
-        let is_whole = before.is_none();
-        let (revision, mut entries) = (self.revision.borrow().clone(), None);
-        pair.outbox.send_if_modified(|(record, unsent)| {
-            let unsent = unsent.replace(Vec::new());
-            entries = is_whole.then(|| record.entries()).or(unsent);
-            false
-        });
-        let mut entries = entries.context("it has fallen far behind")?;
-        entries.retain(|it| !it.is_local());
-        let update = Update {
-            number,
-            is_whole,
-            entries,
-        };
-        let receipt: Receipt = pair.other.call(Request::Update(update)).await?;
-        pair.is_other_cut_off.store(!receipt.is_in_touch, Relaxed);
-        if receipt.other_file.as_deref() != Some(TIE_SWITCHES) {
-            self.post.send(Event::NoOtherSwitches);
-        }
-        let mut ahead = lock(&pair.ahead);
-        let since = ahead.take().map_or_else(Instant::now, |it| it.0);
-        *ahead = receipt.other_file.map(|it| (since, it));
-        Ok(revision)
     }
 
     async fn ship_files(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Infallible {

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 
-use super::{Report, Witnessed};
+use super::{Note, Report};
 use crate::Alarm;
 use crate::agent::{MeterRows, Setting, Unheeded};
 use crate::station::clock::Answers;
 use crate::station::inputs::charge::Rows;
-use crate::station::inputs::{Current, Horizon};
+use crate::station::inputs::{Current, Horizon, Switch};
 use crate::station::outputs::{Draft, Output, Writing, Written};
 use crate::station::record::{Entry, Orders, Proved, Record};
 use crate::station::search::{Checked, Decision, Search};
@@ -36,14 +36,16 @@ pub enum Event {
     Unheeded(BTreeMap<String, Unheeded>),
     /// Whether the registry waits for this area to confirm a tie.
     Unconfirmed(bool),
-    /// The standby has none that the registry lacks.
+    /// The other copy has no document of switches that this one lacks.
     NoOtherSwitches,
+    /// Those that it was given under 0.5.0, which kept them in its journal.
+    OthersSwitches(Vec<Switch>),
     /// Another copy is active, for this cause.
     StandBy(String),
     /// That copy has made these entries.
     Mirrored(Vec<Entry>),
     /// What the registry knows of the inputs.
-    Witnessed(Witnessed),
+    Noted(Note),
     Proved(Arc<Proved>),
     /// The wait is over. These are the record's orders, with their evidence.
     TookOver(Vec<Arc<Orders>>),

@@ -11,6 +11,7 @@ mod desk;
 mod device_ids;
 mod masters;
 mod messages;
+mod note;
 mod outlook;
 mod overlaps;
 mod pins;
@@ -37,9 +38,10 @@ use summary::Digest;
 
 pub use course::PATIENCE;
 pub use messages::{Command, Event, Job};
+pub use note::Note;
 pub use report::Report;
 pub use switches::Sending;
-pub use witness::Witnessed;
+pub use witness::Testimony;
 
 use super::clock::{Moment, Now};
 use super::inputs::{AGEING, Current, Horizon};
@@ -271,7 +273,8 @@ impl State {
             Event::Opened(_) => {}
             Event::StandBy(cause) => self.stand_by(cause),
             Event::Mirrored(entries) => self.mirror(entries),
-            Event::Witnessed(witnessed) => self.witness.hear(witnessed),
+            Event::Noted(note) => self.witness.hear(note),
+            Event::OthersSwitches(switches) => self.queue_switches(switches),
             Event::Proved(proved) => self.note(Entry::Proved(proved)),
             Event::TookOver(orders) => self.take_over(orders),
             Event::Active(incarnation, asked) => self.confirm(incarnation, asked),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use jiff::Timestamp;
 
 use super::course::Course;
-use super::{Command, State, Witnessed};
+use super::{Command, Note, State};
 use crate::station::inputs::TIE_SWITCHES;
 use crate::station::record::Duty;
 use crate::status::{OUTPUTS, PointStates, STANDBY, UNSAFE_BAND};
@@ -20,7 +20,7 @@ pub struct Report {
     pub refused: BTreeMap<String, String>,
     pub points: PointStates,
     /// What the registry should know of the inputs, while this copy is active.
-    pub to_witness: Option<Witnessed>,
+    pub to_witness: Option<Note>,
     /// Why the outputs or the journal can't be written.
     pub fault: Option<String>,
     /// The cycle and the start of a day whose files are missing for that cause.

@@ -8,6 +8,7 @@ use jiff::Timestamp;
 use super::{State, booking, stores};
 use crate::agent::Setting;
 use crate::station::clock::TOLERANCE;
+use crate::station::inputs::Switch;
 use crate::station::record::{Entry, Orders, Record};
 
 /// How long a start waits for the registry, before it goes by what its record has heard.
@@ -44,6 +45,13 @@ impl Role {
     }
 }
 
+fn as_repeat(switch: &Switch) -> Switch {
+    Switch {
+        is_receipt: true,
+        ..switch.clone()
+    }
+}
+
 impl State {
     pub fn is_waiting(&self) -> bool {
         self.role.standby.is_some()
@@ -63,6 +71,11 @@ impl State {
         self.is_waiting() && self.role.was_mirrored
     }
 
+    /// The incarnation that it runs the area as, though it may be out of touch.
+    pub fn runs_as(&self) -> Option<u64> {
+        self.heard.as_ref().map(|it| it.incarnation)
+    }
+
     /// As [`Record::is_foreign`].
     pub fn is_foreign(&self) -> bool {
         self.record.is_foreign
@@ -75,15 +88,33 @@ impl State {
     pub(super) fn mirror(&mut self, entries: Vec<Entry>) {
         if self.is_waiting() {
             self.role.was_mirrored = true;
-            self.take_all_switches();
             // Its own config may have a new tie before the other's does.
             let mut added = self.record.added_ties.clone();
             added.retain(|tie| self.config.ties.iter().any(|it| it.tie == *tie));
             let shared = entries.into_iter().filter(|it| !it.is_local());
-            shared.for_each(|it| self.note(it));
+            for entry in shared {
+                if let Entry::Switches(queue) = &entry {
+                    self.drop_own_switches(queue);
+                }
+                self.note(entry);
+            }
             if !added.is_subset(&self.record.added_ties) {
                 self.note(Entry::AddedTies(&added | &self.record.added_ties));
             }
+        }
+    }
+
+    /// Those that 0.5.0 was given as a standby. They may be old, so they go as repeats do.
+    pub fn own_switches(&self) -> Vec<Switch> {
+        self.record.own_switches.iter().map(as_repeat).collect()
+    }
+
+    /// The active copy has queued these.
+    fn drop_own_switches(&mut self, queue: &[Switch]) {
+        let mut own = self.record.own_switches.clone();
+        own.retain(|it| !queue.contains(&as_repeat(it)));
+        if own != self.record.own_switches {
+            self.note(Entry::OwnSwitches(own));
         }
     }
 

@@ -85,9 +85,10 @@ impl State {
             .refused
             .iter()
             .find(|it| !AGEING.contains(&&**it.0));
+        let lack = self.lack(setting.start, setting.periods);
         if let Some(cause) = (self.role.standby.as_ref())
             .or(refused.map(|it| it.1))
-            .or(self.missed().values().next())
+            .or(lack.as_ref())
             .or(self.record.refusals.values().next().map(|it| &it.0))
             .or(self.unused.get(super::pins::MOVED))
         {

@@ -64,12 +64,12 @@ async fn a_master_that_returns_with_a_restart_leaves_all_of_its_absence_booked()
 async fn the_registry_tells_a_wiped_area_that_it_had_a_master() {
     let mut plant = Plant::under_control().await;
     let carriers = |plant: &Plant| plant.rig.station.step(|it| it.record()).carriers;
-    let mut witnessed = state::Witnessed::default();
+    let mut witnessed = state::Note::default();
     witnessed.carriers = carriers(&plant);
-    let witnessed = state::Witnessed::decode(&witnessed.encode());
+    let witnessed = state::Note::decode(&witnessed.encode());
     plant.lose_state();
     plant.restart();
-    plant.rig.station.post.send(Event::Witnessed(witnessed));
+    plant.rig.station.post.send(Event::Noted(witnessed));
     plant.read();
     plant.pass_fallback(1.5).await;
     plant.go_to(1, 5.0);
@@ -102,7 +102,7 @@ async fn a_gateway_elsewhere_takes_the_plant_back_to_the_files_only_if_it_is_the
         let mut plant = Plant::under_control().await;
         for second in 0..10 {
             if second == 4 {
-                plant.kill_and_restart();
+                plant.restart();
             }
             if ran_beside && second < 4 {
                 plant.look("g", true, true);

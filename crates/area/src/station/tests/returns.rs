@@ -147,36 +147,6 @@ async fn a_standby_that_has_caught_up_does_not_wait_for_a_lost_copy() {
 }
 
 #[tokio::test]
-async fn a_clock_that_was_ahead_leaves_no_input_dated_after_its_delivery() {
-    for (ahead, restarts) in [(2.0, false), (200.0, true)] {
-        let (mut plant, _) = active().await;
-        // A start that is out of touch believes a clock that is further ahead than the machine has been up.
-        *lock(&plant.rig.machine.paused) = plant.now().as_duration().unsigned_abs() - 10 * SECOND;
-        plant.set_clock_ahead(ahead);
-        plant.start();
-        plant.wait(SECOND);
-        plant.rig.put("outages.csv", "id");
-        let delivered = plant.now();
-        plant.wait(SECOND * if restarts { 0 } else { 180 });
-        let date = |plant: &Plant| {
-            plant
-                .rig
-                .station
-                .step(|it| it.deliveries()["outages.csv"].until)
-        };
-        assert!(date(&plant) > delivered + 60 * SECOND);
-        if restarts {
-            plant.start();
-        }
-        plant.rig.compare_clocks();
-        assert!(
-            date(&plant).duration_since(delivered).as_secs().abs() < 30,
-            "{ahead}"
-        );
-    }
-}
-
-#[tokio::test]
 async fn a_reading_ends_the_doubt_that_a_process_with_a_fast_clock_has_left() {
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);
     plant.mwh = [0.15; 2];

@@ -1,0 +1,264 @@
+//! Numbered documents at two copies: what stands, what a sender is told, and when a successor holds.
+
+use super::*;
+
+const OUTAGES: &str = "outages.csv";
+
+/// Copies a folder as `scp -r` does, with new dates.
+fn copy_folder(from: &std::path::Path, to: &std::path::Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        match from.is_dir() {
+            true => copy_folder(&from, &to),
+            false => drop(fs::copy(from, to).unwrap()),
+        }
+    }
+}
+
+fn back_up(rig: &Rig) -> TempDir {
+    let backup = TempDir::new().unwrap();
+    copy_folder(rig.folder.path(), backup.path());
+    backup
+}
+
+fn put_back(backup: &TempDir, rig: &Rig) {
+    fs::remove_dir_all(rig.folder.path()).unwrap();
+    copy_folder(backup.path(), rig.folder.path());
+}
+
+#[tokio::test]
+async fn a_document_reaches_the_other_copy_from_either_and_over_a_restart() {
+    let mut copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    // The second repeats the bytes of an earlier one, and the last empties the list.
+    for (to_standby, text) in [
+        (true, FARM_IS_OUT),
+        (false, "id"),
+        (true, FARM_IS_OUT),
+        (true, "id"),
+    ] {
+        let rig = [&copies.active, &copies.standby][usize::from(to_standby)];
+        copies.put(rig, OUTAGES, text);
+        copies.restart_standby();
+        copies.ship().await;
+        for rig in [&copies.active, &copies.standby] {
+            assert_eq!(outages(rig).unwrap(), text);
+        }
+    }
+    copies.take_over().await;
+    assert_eq!(
+        copies.standby.digest().unwrap(),
+        copies.active.digest().unwrap()
+    );
+}
+
+#[tokio::test]
+async fn a_late_retry_at_either_copy_undoes_nothing() {
+    let copies = Copies::in_step("id").await;
+    copies.active.put_as("outages@9.csv", FARM_IS_OUT);
+    copies.standby.put_as("outages@5.csv", "id");
+    copies.active.put_as("outages@1.csv", "id");
+    copies.ship().await;
+    copies.take_over().await;
+    assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
+    assert_eq!(
+        copies.standby.digest().unwrap(),
+        copies.active.digest().unwrap()
+    );
+}
+
+/// `restored-standby-drops-old-dated-list`
+#[tokio::test]
+async fn a_former_list_with_its_old_date_counts_though_it_reaches_only_a_standby_just_restored() {
+    let mut copies = Copies::in_step(FARM_IS_OUT).await;
+    let made = SystemTime::now() - Duration::from_hours(1);
+    copies.active.put(OUTAGES, "id");
+    copies.ship().await;
+    put_back(&back_up(&copies.standby), &copies.standby);
+    let path = copies.standby.folder.path().join("outages@3.csv");
+    fs::write(&path, FARM_IS_OUT).unwrap();
+    fs::File::open(&path).unwrap().set_modified(made).unwrap();
+    fs::write(path.with_extension("csv.ready"), "").unwrap();
+    copies.restart_standby();
+    copies.ship().await;
+    assert_eq!(outages(&copies.active).unwrap(), FARM_IS_OUT);
+    copies.take_over().await;
+    assert_eq!(
+        copies.standby.digest().unwrap(),
+        copies.active.digest().unwrap()
+    );
+}
+
+/// `slow-restore-holds-successor`
+#[tokio::test]
+async fn a_restore_that_gives_its_list_the_latest_date_undoes_nothing_and_holds_no_successor() {
+    let mut copies = Copies::in_step("id").await;
+    let backup = back_up(&copies.standby);
+    copies.active.put(OUTAGES, FARM_IS_OUT);
+    copies.ship().await;
+    put_back(&backup, &copies.standby);
+    for entry in fs::read_dir(copies.standby.folder.path().join("kept")).unwrap() {
+        let path = entry.unwrap().path();
+        let stall = Duration::from_secs(path.to_str().unwrap().ends_with(OUTAGES).into()) * 20;
+        let file = fs::File::open(path).unwrap();
+        file.set_modified(SystemTime::now() + stall).unwrap();
+    }
+    copies.restart_standby();
+    assert_eq!(outages(&copies.standby).unwrap(), "id");
+    copies.ship().await;
+    copies.take_over().await;
+    assert_eq!(outages(&copies.standby).unwrap(), FARM_IS_OUT);
+    assert_eq!(
+        copies.standby.digest().unwrap(),
+        copies.active.digest().unwrap()
+    );
+}
+
+#[tokio::test]
+async fn what_the_active_copy_refused_stays_refused_until_a_higher_one_comes() {
+    let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    copies.active.put(OUTAGES, "id\nmisspelt");
+    copies.ship().await;
+    copies.take_over().await;
+    let mut standby = copies.standby;
+    for _ in 0..2 {
+        assert!(standby.digest().unwrap_err().contains("misspelt"));
+        standby.guard();
+        standby.restart();
+    }
+    standby.study(&setting(0));
+    standby.put(OUTAGES, "id");
+    assert_eq!(standby.digest().err(), None);
+}
+
+#[tokio::test]
+async fn two_contents_under_one_revision_count_as_invalid_at_both_copies() {
+    let copies = Copies::in_step("id").await;
+    copies.active.put_as("outages@2.csv", FARM_IS_OUT);
+    copies.standby.put_as("outages@2.csv", "id\nshed");
+    copies.ship().await;
+    copies.take_over().await;
+    for rig in [&copies.active, &copies.standby] {
+        assert!(rig.digest().unwrap_err().contains("two different contents"));
+        rig.put_as("outages@3.csv", "id");
+        assert_eq!(rig.digest().err(), None);
+    }
+}
+
+#[tokio::test]
+async fn a_claimant_that_lacks_a_noted_list_holds_until_that_or_a_higher_one_comes() {
+    for (name, text, is_enough) in [
+        ("outages@5.csv", FARM_IS_OUT, true),
+        ("outages@6.csv", "id", true),
+        ("outages@4.csv", "id", false),
+        ("outages@5.csv", "id", false),
+    ] {
+        let copies = Copies::in_step("id").await;
+        copies.active.put_as("outages@5.csv", FARM_IS_OUT);
+        copies.take_over().await;
+        let standby = &copies.standby;
+        assert!(
+            standby
+                .digest()
+                .unwrap_err()
+                .contains("outages@5.csv, which this copy lacks")
+        );
+        let alarms = Vec::from_iter(standby.status().alarms().into_keys());
+        assert_eq!(alarms, [OUTAGES, "outputs"]);
+        standby.put_as(name, text);
+        assert_eq!(standby.digest().is_ok(), is_enough, "{name}");
+        let note = standby.station.step(State::to_witness).unwrap();
+        assert!(note.highest(OUTAGES) >= Some(Revision::numbered(5)));
+    }
+}
+
+#[tokio::test]
+async fn two_copies_that_both_lack_a_noted_list_go_on_knowing_it() {
+    let lost = Copies::in_step("id").await.active;
+    lost.put_as("outages@5.csv", FARM_IS_OUT);
+    let copies = Copies::in_step("id").await;
+    let note = lost.station.step(State::to_witness).unwrap().encode();
+    copies.active.station.hear_inputs(&note);
+    copies.active.put(OUTAGES, "id\n");
+    copies.ship().await;
+    copies.take_over().await;
+    assert!(copies.standby.digest().is_err());
+    assert!(copies.standby.status().alarms().contains_key(OUTAGES));
+}
+
+#[tokio::test]
+async fn a_claimant_that_lacks_a_dropped_row_holds_only_in_that_period() {
+    let copies = Copies::in_step("id").await;
+    let newer = forecast([0.5; 20]);
+    copies.active.put("profiles.csv", &newer);
+    copies.take_over().await;
+    let standby = &copies.standby;
+    assert!(standby.study(&setting(1)).study.is_err());
+    let rolled = newer.replace(&format!("{},0.5\n", start()), "");
+    copies.put(standby, "profiles.csv", &rolled);
+    let follow = || (standby.station).step(|it| it.case_to_follow(&setting(0), None).err());
+    let studied = standby.station.step(|it| it.study(&setting(1), None).err());
+    assert_eq!(studied, None);
+    assert!(follow().is_some());
+    standby.study(&setting(0));
+    standby.put_as("profiles@1.csv", &newer);
+    assert_eq!(follow(), None);
+}
+
+/// The registry takes every note, or none.
+async fn answer(copies: &Copies, rig: &Rig, name: &str, text: &str, is_noted: bool) -> Answer {
+    let station = &copies.active.station;
+    let registry = async {
+        let mut noted = Vec::new();
+        loop {
+            noted = station.next_inputs(&noted).await;
+            station.inputs_noted();
+        }
+    };
+    let send = rig
+        .station
+        .inlet()
+        .send(vec![(name.into(), text.as_bytes().into())]);
+    tokio::select! {
+        mut answers = copies.run(send) => answers.remove(0),
+        never = registry, if is_noted => never,
+    }
+}
+
+#[tokio::test]
+async fn a_document_gets_200_at_either_copy_only_once_both_have_it_and_it_is_noted() {
+    let copies = Copies::in_step("id").await;
+    let (active, standby) = (&copies.active, &copies.standby);
+    let code =
+        async |rig, name, text, is_noted| answer(&copies, rig, name, text, is_noted).await.code();
+    assert_eq!(code(standby, "outages@2.csv", FARM_IS_OUT, true).await, 200);
+    assert_eq!(outages(active).unwrap(), FARM_IS_OUT);
+    assert_eq!(
+        code(standby, "outages@3.csv", "id\nmisspelt", true).await,
+        422
+    );
+    assert_eq!(code(active, "outages.csv", "id", true).await, 200);
+    assert_eq!(outages(standby).unwrap(), "id");
+    // A retry needs a fresh note too, and readings need none.
+    assert_eq!(code(active, "outages@2.csv", FARM_IS_OUT, false).await, 202);
+    assert_eq!(code(active, "outages@2.csv", FARM_IS_OUT, true).await, 200);
+    assert_eq!(code(active, "charge@2.csv", CHARGE, false).await, 200);
+
+    copies.wires[0].lead_to(None);
+    assert_eq!(code(active, "outages@4.csv", FARM_IS_OUT, true).await, 202);
+    assert_eq!(outages(active).unwrap(), FARM_IS_OUT);
+    let refusal = answer(&copies, standby, OUTAGES, "id", true).await;
+    assert!(
+        matches!(&refusal, Answer::Elsewhere(it) if it.contains("reaches at b")),
+        "{refusal}"
+    );
+}
+
+#[tokio::test]
+async fn a_plain_name_is_numbered_above_a_noted_revision_that_the_copy_lacks() {
+    let copies = Copies::in_step("id").await;
+    copies.active.put_as("outages@5.csv", FARM_IS_OUT);
+    copies.take_over().await;
+    assert_eq!(copies.standby.send(OUTAGES, "id"), Ok(()));
+    assert_eq!(copies.standby.digest().err(), None);
+}
