@@ -9,13 +9,12 @@ use certificate::{
     Triangulation, least_use,
 };
 
-use crate::centres::Centre;
 use crate::facets::Chosen;
 use crate::point::{Point, Scribe};
 use crate::sketch::Sketch;
 use crate::strain::Strain;
 use crate::thin::{LEAST_WIDTH, Thin};
-use crate::{Error, Run, facets, retreat};
+use crate::{Error, Run, crescent, facets, retreat};
 
 /// The most of the day's energy that one period may need however it is scheduled.
 const MOST_STANDING_USE: f64 = 0.04;
@@ -43,7 +42,7 @@ pub struct Attempts<'a> {
 
 /// Proves sketches as they stand, and keeps account of the energy that they need.
 pub struct Drafts<'a> {
-    run: &'a Run<'a>,
+    pub run: &'a Run<'a>,
     frames: &'a [Frame],
     prices: &'a Prices,
     pub prover: Prover<'a>,
@@ -66,6 +65,8 @@ pub struct Attempt {
     pub width: f64,
     /// Its diameter before any limit on the exchange cuts it.
     pub length: f64,
+    /// How far it lies from the plan, in MVA, or 0 if the network can't carry that.
+    pub off_plan: f64,
     /// Whether its set had no inside of its own.
     pub is_nudged: bool,
     /// The standing use that it needs beyond its own share.
@@ -156,10 +157,10 @@ impl<'a> Attempts<'a> {
         // The tracer's slack is an estimate, so its centre may have no room where another has.
         if matches!(outcome, Err(Setback::Rejected(_))) {
             let run = self.drafts.run;
-            let others = [Some(run.centre(scribe, Centre::Even)), run.on_plan(scribe)];
+            let others = run.other_centres(scribe);
             let (first, mut roomy) = (traced.centre.clone(), None);
             // A larger sketch takes more of a centre's room, so each is tried with all of it.
-            for other in others.into_iter().flatten() {
+            for other in others {
                 if matches!(outcome, Err(Setback::Rejected(_)))
                     && other.witness != first.witness
                     && self.drafts.has_room(scribe, &other)
@@ -174,6 +175,7 @@ impl<'a> Attempts<'a> {
             }
         }
         let traced = &*traced;
+        outcome = crescent::mend(&mut self.drafts, scribe, traced, outcome);
         for step in 1..=MOST_SHRINKS {
             if matches!(outcome, Ok(_) | Err(Setback::Thin)) {
                 break;
@@ -273,12 +275,14 @@ impl Drafts<'_> {
         if least > most_use {
             return Err(setback());
         }
+        let planned = self.run.checker.planned(period);
         Ok(Attempt {
             proven,
             facets,
             area: left.area(),
             width: left.area() / left.diameter(),
             length: reach.diameter(),
+            off_plan: f64::from(planned.is_feasible) * left.distance(planned.exchange),
             is_nudged: false,
             spare_use: (least - own_use).max(0.0),
         })

@@ -15,6 +15,7 @@ mod borrowed;
 mod centres;
 mod classes;
 mod coarse;
+mod crescent;
 mod error;
 mod facets;
 mod firm;

@@ -15,12 +15,29 @@ const NUDGES: [f64; 7] = [0.0, 30.0, 60.0, 88.0, 92.0, 120.0, 150.0];
 
 /// Leaves each point only a share of its distance from `hub`.
 pub fn draw_in(sketch: &mut Sketch, scribe: &mut Scribe, hub: &Point, keep: f32) {
+    let points = sketch.points.iter_mut().chain(&mut sketch.poles);
+    draw_each(points, scribe, hub, keep);
+}
+
+/// The same for one point.
+pub fn drawn_in(point: &Point, scribe: &mut Scribe, hub: &Point, keep: f32) -> Point {
+    let mut point = point.clone();
+    draw_each([&mut point], scribe, hub, keep);
+    point
+}
+
+fn draw_each<'a>(
+    points: impl IntoIterator<Item = &'a mut Point>,
+    scribe: &mut Scribe,
+    hub: &Point,
+    keep: f32,
+) {
     let ranges = scribe.stage.ranges(hub.witness.role);
     let central: Vec<_> = (hub.witness.ends.iter())
         .map(|end| ranges.decode(end))
         .collect();
     let hubs_level = hub.witness.role.energy_use() as f32;
-    for point in sketch.points.iter_mut().chain(&mut sketch.poles) {
+    for point in points {
         let (before, ends) = (point.witness.role, &point.witness.ends);
         let role = match before {
             Role::Share(level) => Role::Share(hubs_level + (level - hubs_level) * keep),

@@ -12,10 +12,12 @@ use crate::classes::Fleet;
 use crate::model::Model;
 use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
-use crate::{Error, Progress, WarmStart, allowances, centres, firm, pace, play, reserves};
+use crate::{Error, Progress, WarmStart, allowances, centres, firm, pace, play, reserves, retreat};
 
 /// A centre with less slack could lose it all when its positions are rounded.
 const ROUNDED_SLACK: f64 = 0.1;
+/// The shares of the way from the even centre to the plan at which other centres are tried.
+const PLAN_SHARES: [f32; 3] = [0.5, 0.25, 0.1];
 
 /// A day that is ready for [`Run::coarse`], [`Run::full`], or one and then the other.
 pub struct Run<'a> {
@@ -262,6 +264,21 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// Centres to try where the proof finds no room in the usual one.
+    ///
+    /// The even centre may fill a rating with Q to gain a little room at a ceiling, where the plan does the opposite.
+    /// Curves take room at both, which only a dispatch between the two has.
+    pub(crate) fn other_centres(&self, scribe: &mut Scribe) -> Vec<Point> {
+        let even = self.centre(scribe, Centre::Even);
+        let plan = self.planned_point(scribe);
+        let between = PLAN_SHARES.map(|share| retreat::drawn_in(&plan, scribe, &even, share));
+        [even]
+            .into_iter()
+            .chain(self.on_plan(scribe))
+            .chain(between)
+            .collect()
+    }
+
     /// Whether the stores' baseline is their plan.
     pub(crate) fn keeps_plan(&self, scribe: &Scribe) -> bool {
         let (period, plan) = (scribe.stage.period(), &scribe.stage.figures().plan);
@@ -271,11 +288,14 @@ impl<'a> Run<'a> {
 
     /// The plan as a point that uses no energy, so with the stores on their baseline, where the network carries it.
     pub(crate) fn on_plan(&self, scribe: &mut Scribe) -> Option<Point> {
+        let period = scribe.stage.period();
+        let is_carried = self.checker.planned(period).is_feasible && !self.checker.is_firm(period);
+        is_carried.then(|| self.planned_point(scribe))
+    }
+
+    fn planned_point(&self, scribe: &mut Scribe) -> Point {
         let (period, figures) = (scribe.stage.period(), scribe.stage.figures());
         let planned = self.checker.planned(period);
-        if !planned.is_feasible || self.checker.is_firm(period) {
-            return None;
-        }
         let (mut plan, mut exchange) = (figures.plan.to_vec(), planned.exchange);
         for (store, &baseline) in self.day.stores.iter().zip(&*self.frames[period].baseline) {
             let planned = std::mem::replace(&mut plan[store.device].re, baseline);
@@ -283,6 +303,6 @@ impl<'a> Run<'a> {
         }
         let outputs = Vec::from_iter(plan.iter().map(|it| [it.re as f32, it.im as f32]));
         let positions = scribe.positions(Role::Share(0.0), &outputs);
-        Some(Point::new(Role::Share(0.0), [positions], exchange))
+        Point::new(Role::Share(0.0), [positions], exchange)
     }
 }

@@ -43,6 +43,21 @@ fn it_warns_of_what_makes_a_set_generous_and_of_nothing_in_a_complete_area() {
 }
 
 #[test]
+fn a_device_with_no_power_makes_no_set_generous() {
+    let rows = |mw: f64| {
+        let mut sample = sample().setting(
+            "interface_voltage_pu = [1.02, 1.03]\nforecast_error = { load = 0, solar = 0 }",
+        );
+        sample.devices += &format!(
+            "mill,2,wind,{mw},0,{mw},,,,,\nvan,2,charger,{mw},,,1,,,,\nshed,2,battery,{mw},0,,1,0,,,\n"
+        );
+        report(sample)
+    };
+    assert!(!rows(0.0).contains("warning"), "{}", rows(0.0));
+    assert_eq!(rows(0.1).matches("warning").count(), 3);
+}
+
+#[test]
 fn it_points_at_the_units_when_the_plan_cannot_be_solved() {
     assert!(
         report(sample().then("mpc.bus(:, 3) = 1000 * mpc.bus(:, 3);")).contains("check the units")

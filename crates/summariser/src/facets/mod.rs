@@ -9,7 +9,7 @@ mod face;
 mod lattice;
 mod shape;
 
-use certificate::polygon::{Polygon, dot};
+use certificate::polygon::{Polygon, dot, length};
 use certificate::{Cell, Facet, Triangulation, least_use};
 use grid::Complex;
 
@@ -48,6 +48,9 @@ const FINEST: f64 = 1.0 / 4096.0;
 const SLIVER: f64 = 0.01;
 /// One with less than this may be a crescent. An ellipse of this fullness is 60 times as long as it is wide.
 const SLENDER: f64 = 0.2;
+
+/// An edge shorter than this share of the radius may run any way, so its direction says nothing of its side.
+const SHORT: f64 = 0.03;
 
 /// What an assignment of cells to faces looks after.
 #[derive(Clone, Copy, PartialEq)]
@@ -144,6 +147,7 @@ fn assign(
                 .corners
                 .map(|slot| triangulation.corner(slot).exchange[0]);
             matches!(care, Care::Reach | Care::Ground)
+                || care == Care::Hull && length(tail - head) < SHORT * shape.radius
                 || dot((tail - head) * Complex::I, normal) >= 0.0
         },
     )?;

@@ -166,12 +166,13 @@ fn judge_steep_curves() -> (usize, usize) {
         let load = random.random_range(0.0..0.02);
         let error = format!("forecast_error = {{ load = {load}, solar = 0.2 }}");
         let day = day_of(&with_curves(files, &[row], &error), 1);
-        let power = |mw: f64| Complex::new(mw, mvar * (mw - 1.6).max(0.0) / 0.4);
+        let power = |mw: f64| Complex::new(mw, mvar * (mw - 1.6).clamp(0.0, 0.4) / 0.4);
         let is_safe = |outputs: &[Complex], voltage| {
-            let asked = outputs.get(1).map_or(2.0, |it| it.re * 10.0);
-            [1.6, 1.8, 2.0].into_iter().all(|sun| {
+            let cap = outputs.get(1).map(|it| it.re * 10.0);
+            [1.6, 1.8, 2.0, 2.4].into_iter().all(|sun| {
                 let mut injections = day.injections(&day.period(0), outputs);
-                injections[3] += (power(asked.min(sun)) - power(asked)) / 10.0;
+                let given = cap.map_or(sun, |it| it.min(sun));
+                injections[3] += (power(given) - power(cap.unwrap_or(2.0))) / 10.0;
                 newton(&day.network, &injections, voltage)
                     .is_some_and(|it| it.is_within_limits(&day.network))
             })
@@ -202,7 +203,6 @@ fn limits_hold_under_any_cloud_whichever_way_a_steep_curve_goes() {
 }
 
 #[test]
-#[should_panic = "steep-curve-refused-under-error"]
 fn no_steep_curve_is_refused_beside_a_large_battery() {
     assert_eq!(judge_steep_curves().1, 0, "steep-curve-refused-under-error");
 }

@@ -2,11 +2,11 @@
 
 use certificate::Certified;
 use flexgate_summariser::{Error, Settings, WarmStart, hold, summarise};
-use grid::Day;
+use grid::{Complex, Day};
 use summary::Quality;
 
 use crate::feeder::{self, SOLAR};
-use crate::judge::assert_safe;
+use crate::judge::{assert_safe, full, slice};
 
 fn both(day: &Day) -> [Result<Certified, Error>; 2] {
     [Quality::Coarse, Quality::Full].map(|quality| {
@@ -105,5 +105,49 @@ fn a_tolerance_that_is_needed_anyway_buys_the_whole_range_of_q() {
             period.tolerance_mva
         );
         assert!(period.error_mva < 0.7, "{}", period.error_mva);
+    }
+}
+
+/// Wind plants with far more Q than wind, in pairs along feeders of unlike length.
+fn calm_night(plants: usize, ohms: f64) -> Day {
+    let rows = |row: &dyn Fn(usize) -> String| String::from_iter((2..2 + plants).map(row));
+    let buses = rows(&|it| format!("{it} 1 0.5 0.1 0 0 1 1 0 20 1 1.05 0.95;"));
+    let branches = rows(&|it| {
+        let (from, z) = (if it % 2 == 1 { it - 1 } else { 1 }, ohms * it as f64);
+        format!("{from} {it} {z:.3} {z:.3} 0.02 8 0 0 0 0 1 -360 360;")
+    });
+    let devices = rows(&|it| format!("w{it},{it},wind,4,1.5,wind\n"));
+    let forecast = String::from_iter((0..feeder::PERIODS as i32).map(|it| {
+        let (load, wind) = (0.7 + 0.01 * f64::from(it), 1e-4 * f64::from(it % 12));
+        let time = jiff::Timestamp::constant(1_811_808_000, 0) + grid::PERIOD * it;
+        format!("{time},{load},{wind}\n")
+    }));
+    feeder::day_of(&grid::AreaFiles {
+        settings: "id = 'a'\noperator = 'op'\nnetwork = 'network.m'\ninterface_voltage_pu = [1.015, 1.035]".into(),
+        network: format!(
+            "mpc.version = '2'; mpc.baseMVA = 10; mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; {buses}]; mpc.branch = [{branches}];"
+        )
+        .into(),
+        devices: Some(format!("id,bus,kind,p_mw,q_mvar,profile\n{devices}").into()),
+        profiles: format!("time,load,wind\n{forecast}").into(),
+    })
+}
+
+/// Losses bend each set into a crescent, whose tips are 1.5 Mvar for each plant from the plan.
+#[test]
+fn a_calm_night_asks_no_plant_for_reactive_power() {
+    for (plants, ohms) in [(3, 0.004), (3, 0.01), (5, 0.004), (5, 0.01)] {
+        let day = calm_night(plants, ohms);
+        let certified = full(&day).unwrap();
+        assert_safe(&day, &certified, 3);
+        for period in &certified.summary().periods {
+            let (set, [p, q]) = (slice(period, &[0.0]), period.plan);
+            let (miss, length) = (set.distance(Complex::new(p, q)), set.diameter());
+            assert!(
+                miss < 0.05 && length > 1.0,
+                "{plants}, {ohms}: {miss}, {length}"
+            );
+        }
     }
 }
