@@ -104,3 +104,35 @@ fn many_curves_behind_loops_or_on_weak_feeders_leave_much_of_a_set() {
         .map(|it| area_with_curves(it, true) / area_with_curves(it, false));
     assert!(shares[0] > 0.88 && shares[1] > 0.4, "{shares:?}");
 }
+
+/// The battery can fill its transformer with Q, which gives the wind plant's bus a little more room below its ceiling.
+#[test]
+fn a_centre_between_the_plan_and_the_even_one_has_room_for_a_curve() {
+    for (wind_mw, wind_mvar) in [(2.0, 1.0), (4.0, 0.2)] {
+        let files = grid::AreaFiles {
+            settings: "id = 'a'\noperator = 'op'\nnetwork = 'network.m'
+interface_voltage_pu = [1.015, 1.035]\nforecast_error = { load = 0.05, solar = 0.1 }"
+                .into(),
+            network: "mpc.version = '2'; mpc.baseMVA = 10; mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 20 1 1.045 0.965
+3 1 0.01 0 0 0 1 1 0 0.4 1 1.1 0.9; 4 1 0 0 0 0 1 1 0 0.4 1 1.1 0.9];
+mpc.branch = [1 2 0.08 0.08 0 10 0 0 0 0 1 -360 360; 2 3 0.9 2.3 0 0.16 0 0 1.025 0 1 -360 360
+3 4 2 1 0 0.3 0 0 0 0 1 -360 360];"
+                .into(),
+            devices: Some(
+                format!(
+                    "id,bus,kind,p_mw,q_mvar,s_mva,e_mwh,soc,profile,q_of_u
+mill,2,wind,{wind_mw},{wind_mvar},,,,,
+roof,4,solar,0.16,,,,,sun,0.93:0.08 0.97:0 1.03:0 1.07:-0.08
+shed,3,battery,0.25,0.25,0.25,0.3,0.5,,"
+                )
+                .into(),
+            ),
+            profiles: "time,load,sun\n2027-06-01T10:00:00Z,1,0".into(),
+        };
+        let area = Area::parse(&files).unwrap();
+        let day = area.day(&Conditions::new(area.forecast.start, 1)).unwrap();
+        let (summary, evidence) = full(&day).unwrap().into_parts();
+        check_both(&day, summary, evidence).unwrap();
+    }
+}
