@@ -33,6 +33,11 @@ Both ends are fuzzed with frames that are nearly right. The fuzzer is seeded, an
 - Three faults that looked like the gateway's were c104's, as each showed with no gateway. Its client sent no STARTDT on 16 of 40
   connections on a busy core. 2.2.1's client fails every TLS handshake. 2.2.0's server answers an interrogation with only its first frame.
   The tests use 2.2.1, repeat the STARTDT, and put a tunnel before its client. 2.2.0's client passed once with no tunnel.
+- **`tests/bugs/gateway/takeover.py` failed once** beside the fixes of `reconnection-hides-cut` and two others, and left no log. Of 58 runs of 0.5.0, without
+  those fixes, five failed, all in the same 20 ms: the shell that had started them in the background exited while their first copy was paused, and that copy died.
+  That fits the SIGHUP that an orphaned process group with a stopped member draws. Doing so on purpose failed the script again. `test_bugs.py` gives each script its own session, so it can't happen there.
+  With the fixes, 48 runs of 48 held, twelve at a time on three cores. So this is the likely cause of the first failure, but not a proven one.
+  A wrong guess was that the script pauses the first copy before the second is ready. Starting the second at the last moment failed none of six runs.
 
 ## Measurements
 

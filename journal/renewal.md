@@ -77,3 +77,4 @@ So either both stand or neither does.
 | **Revoke both, and mark the true replacement** | Chosen. `revoke` notes its time in the folder, and later serial numbers carry it. Log entries and notices already have the serial number |
 
 A rotation is routine, and two administrators may each have a folder. So `--keep` at first reached only a day ahead, which covers every certificate that is valid by then. But [one that wasn't yet valid worked later](bugs/rotation-or-sale-misses-certificate.md), so it now reaches as far as any revocation.
+A certificate from a folder that missed a rotation is therefore denied, and its holder [goes back to the key that it replaced](bugs/backup-of-ca-locks-out.md). Unlike going back from a renewal, that throws no key away, so a false denial ends nothing.
