@@ -13,3 +13,11 @@ a cycle after the outages had ended cost 0.4%, 4% and 13% more than a cold solve
 
 The second solve stands if it is more secure, or as secure and cheaper. Otherwise the first stands, with the lower of the two bounds.
 A limit that is found within a cycle is still rough, and that cycle's bound still rests on it.
+
+## A bound that needs no second solve
+
+If there was no time for the second solve, or it broke a limit, the bound fell to its floor, with every price at zero. That was true, and useless.
+Now each limit that binds is tested by power flows with every bus's power at 1, 1.04, 1.1, 1.25, 1.5 and 2 times its own. The first that collapses bounds what a fresh limit could be, and the limit's multiplier
+says what that much more is worth. The bound gives up just that. With no collapse in reach it is still the floor.
+
+From 500 buses, the second solve is skipped where that worth is under 0.1% of the cost. Small grids still take it, since it is cheap there.

@@ -23,3 +23,5 @@ Testers and developers, all models, left these.
 | Thirteen equal lines take 33 s to schedule | Slow, but true. A whole drill took 41 s on busy cores, and ended `stopped`, with its overload. A second power flow bore out all 156 verdicts that were sampled. A shorter deadline was not tried |
 | `case179_goc` is said to have no power flow after a trip that has one | [A bug](bugs/trip-gets-false-power-flow.md), fixed for two trips of three |
 | `case60_c` with ramps makes a false claim of security | Not seen, in 1,056 sampled verdicts with ramps of 3%. Whether its two unsecured trips could be secured is [unsettled](leads-untried.md) |
+| With 5% of spare capacity, trips lack reserve that was there | True. For 24 plants on two buses with 3, 5, 7 and 10% to spare, the schedule left 12, 7, 7 and 3 trips without reserve, where an integer programme left 11, 7, 5 and 3. Which trips to give up is a combinatorial choice, and the penalties make it greedily. Each one that is left is named, with an alarm. Not fixed |
+| The topologies take memory for each contingency, island and set of outages | Harmless, by arithmetic. Each entry has about 100 to 160 bytes. With 4,582 contingencies and other outages in each of 96 periods, that is 44 to 70 MB for each island |

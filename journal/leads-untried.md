@@ -15,7 +15,5 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Gateway | A master's cut of up to 35 s goes unbooked if one connects again first. A wiped area forgets its master if the registry was restored from before that | Reading |
 | Restores | An area that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
 | Deliveries | With wrong clocks and `trial = true`, a load left two ties disputed | Seen once |
-| Scheduler | With 5% of spare capacity, 12 trips lacked reserve that may have been there | Seen |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | Optimiser | On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once |
-| | The topologies take memory for each contingency, island and distinct set of outages | Reading |

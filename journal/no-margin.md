@@ -24,6 +24,8 @@ A model tester showed 108.8% on a line, with exact forecasts and an area that ke
 - The room is a soft limit, and violations are still measured from the true rating. Lowering the case's ratings would have published false overloads, and changed the digest under which guards are carried.
 - No claim takes more than half of a rating.
 
+[Room for errors](room-for-errors.md) has since raised that to 90%, and added the forecast errors.
+
 ## Margins must give way
 
 It was a wrong guess that a soft margin does no harm. Two margins in series outweigh one real limit, and one outweighs a guard

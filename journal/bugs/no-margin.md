@@ -7,5 +7,5 @@ State: fixed. Rank 2.
 - **Cause:** The optimiser never read the tolerance.
 - **Fix:** Each branch, and each guard against a contingency, keeps room for its share of every flexible area's tolerance. See
   [no-margin](../no-margin.md).
-- **Cost:** A full branch carries that much less. Where the room can't be had, the schedule uses it, with no alarm.
+- **Cost:** A full branch carries that much less. Where the room can't be had, the schedule uses it, and now raises an alarm.
 - **Test:** Its script.

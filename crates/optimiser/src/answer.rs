@@ -7,10 +7,10 @@ use summary::Costs;
 
 use crate::day::{Candidate, Day};
 use crate::incumbent::SAVINGS_LEFT;
-use crate::margin::true_cost;
+use crate::margin::{shortages, true_cost};
 use crate::network::Model;
 use crate::search::Found;
-use crate::secure::report;
+use crate::secure::{report, worth_of_higher_limits};
 use crate::{Area, Ending, Hurry, Outcome, Violations};
 
 pub struct Answer {
@@ -70,6 +70,8 @@ impl Answer {
         // Each bound holds for a schedule with no more violation, unless it was for another valley.
         let mut bound = strict.bound;
         bound.floor = own.bound.floor;
+        (bound.transfer_prices.iter_mut().flatten())
+            .for_each(|it| it.1 *= model.money / ordinary.money);
         bound.cost = best.cost - unproven;
         if own.bound.cost < bound.cost || own.bound.cost > best.cost {
             own.bound = bound;
@@ -125,6 +127,8 @@ impl Answer {
             _ => Ending::Stopped,
         };
         let security = report(day, &best, haste);
+        let higher_limits = worth_of_higher_limits(day, &best, &found.bound.transfer_prices, haste);
+        let shortages = shortages(day, &best);
         let guards = best.for_guards();
         let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
         // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.
@@ -174,12 +178,14 @@ impl Answer {
             periods,
             costs: costs.with(violations),
             cost_floor: found.bound.floor * to_money,
+            worth_of_higher_limits: higher_limits * to_money,
             penalty: penalty * to_money,
             stored_energy_spent: spent * to_money,
             stored_energy_prices,
             bound_voltages: found.bound.voltages,
             violations,
             security,
+            shortages,
             doubtful_areas: found.doubtful_areas,
             is_search_put_off,
             unpriced_plans: (self.are_plans_unpriced && !day.flexible.is_empty())

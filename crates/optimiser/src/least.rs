@@ -19,7 +19,7 @@ use crate::ramp::Warm;
 use crate::search::search;
 use crate::secure::{
     Losses, audit, concede, forget_concessions, in_order_of_rank, mend, set_watches,
-    with_fresh_limits,
+    with_fresh_limits, without_guards,
 };
 use crate::starts::Starts;
 use crate::straight;
@@ -74,8 +74,8 @@ pub fn optimise_from(
     haste: Hurry,
 ) -> Outcome {
     let threads = useful_threads(grid, areas).min(most_threads);
-    let margins = margins(grid, rules, outlooks, areas, threads);
-    let mut outcome = where_harmless(grid, margins, haste, |margins, effort, haste| {
+    let margins = Crew::with(threads, |crew| margins(crew, grid, rules, outlooks, areas));
+    let mut outcome = where_harmless((grid, rules), margins, haste, |margins, effort, haste| {
         with_fresh_limits(grid, rules, haste, |rules| {
             optimise_as_taught(
                 leads,
@@ -90,6 +90,30 @@ pub fn optimise_from(
     });
     price_plans(&mut outcome, (grid, rules), outlooks, areas, threads, haste);
     outcome
+}
+
+/// One solve at the ordinary penalties, with no contingencies and no margins. It shows quickly which limits are hard to keep.
+pub fn probe(
+    grid: &Transmission,
+    rules: &Rules,
+    outlooks: &[Outlook],
+    areas: &[Area],
+    most_threads: usize,
+    haste: Hurry,
+) -> Outcome {
+    let threads = useful_threads(grid, areas).min(most_threads);
+    without_guards(grid, rules, |rules| {
+        let leads = &Leads::default();
+        optimise_as_taught(
+            leads,
+            grid,
+            rules,
+            (outlooks, &[]),
+            areas,
+            threads,
+            (Effort::Trial, haste),
+        )
+    })
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -39,7 +39,7 @@ mod transmission;
 
 pub use area::{AreaSet, Shape, TEAM, Unusable, grouped};
 pub use leads::Leads;
-pub use least::{optimise, optimise_from};
+pub use least::{optimise, optimise_from, probe};
 pub use network::{Breach, GridState};
 pub use problem::{Area, Contingency, Ending, Haste, Hurry, Offer, Outcome, Prices, Ramp, Rules};
 pub use rough::schedule_roughly;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use grid::Complex;
 pub use summary::Prices;
-use summary::{Costs, Security, Violation};
+use summary::{Costs, Miss, Security, Shortage, Violation};
 
 use crate::{AreaSet, Bus, GridState, Violations};
 
@@ -47,6 +47,8 @@ pub struct Area<'a> {
     /// The transmission voltages at which its tap changer keeps its band.
     pub supply_pu: Option<[f64; 2]>,
     pub offer: Offer<'a>,
+    /// How far forecast error may move its exchange in any period, unless it has a set that says.
+    pub miss: Miss,
 }
 
 #[derive(Clone, Copy)]
@@ -131,6 +133,8 @@ pub struct Outcome {
     pub costs: Costs,
     /// A weak lower bound that no limit of the grid enters.
     pub cost_floor: f64,
+    /// The most that the lower bound would lose if the limits on transfers that bind were found afresh. It may be infinite.
+    pub(crate) worth_of_higher_limits: f64,
     /// The part of the cost that is for violations.
     pub penalty: f64,
     /// The part of the cost that is the worth of stored energy: what the plans would have left after
@@ -142,6 +146,8 @@ pub struct Outcome {
     pub bound_voltages: Vec<Vec<Complex>>,
     pub violations: Violations,
     pub security: Security,
+    /// Each branch that lacks room for the areas' misses, from the worst.
+    pub shortages: Vec<Shortage>,
     /// The areas whose sets gave the solve trouble. If it failed, they are the likeliest cause.
     pub doubtful_areas: Vec<usize>,
     /// Whether it has a violation, and haste or its size left further starts to a solve [at leisure](crate::Leads::at_leisure).

@@ -6,6 +6,7 @@ use crate::crew::Crew;
 use crate::day::Day;
 use crate::direction::hold_to_one_way;
 use crate::joint::Bound;
+use crate::margin::margins;
 use crate::network::{Bold, Dispatch};
 use crate::ramp::Corridors;
 use crate::search::Found;
@@ -28,7 +29,11 @@ pub fn schedule_roughly(
 ) -> Outcome {
     without_guards(grid, rules, |rules| {
         Crew::with(threads.min(outlooks.len()), |crew| {
+            let margins = margins(crew, grid, rules, outlooks, areas);
             let mut outlooks = Vec::from_iter(outlooks.iter().map(Conditions::from));
+            for (outlook, margins) in outlooks.iter_mut().zip(margins) {
+                outlook.margins = margins.given_up();
+            }
             let solve = |outlooks: &[Conditions]| {
                 let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
                 Answer::new(&day, on_plan(&day, haste), None).into_outcome(&day, areas, haste)

@@ -78,6 +78,7 @@ mod tests {
             outer: Facets::new(2),
             error_mva: 0.0,
             tolerance_mva: None,
+            miss: None,
         }
     }
 

@@ -64,6 +64,7 @@ fn main() -> anyhow::Result<()> {
                 .bus(&settings.id)
                 .context("an area has no interface")?,
             supply_pu: settings.supply_voltage,
+            miss: Default::default(),
             offer: Offer::Flexible {
                 set,
                 prices: Prices::new(settings.price_per_mwh, settings.price_per_mvarh),

@@ -88,6 +88,7 @@ fn main() -> anyhow::Result<()> {
                 .bus(bus.parse()?)
                 .context("an interface's bus is off")?,
             supply_pu: Some([0.92, 1.08]),
+            miss: Default::default(),
             offer: Offer::Flexible {
                 set,
                 prices: Prices::new(random.random_range(5.0..60.0), None),

@@ -16,8 +16,15 @@ const BINDING_LISTED: usize = 5;
 const NEAR_MW: f64 = 0.05;
 const NEAR_PU: f64 = 1e-4;
 
-/// The ramps within the day, and the buses' own voltage limits.
+/// The few of each kind that bind longest.
 pub fn binding(case: &Case, ramps: &[Ramp], periods: &[GridState]) -> Vec<Binding> {
+    let all = all_binding(case, ramps, periods);
+    let kinds = all.chunk_by(|a, b| a.kind == b.kind);
+    Vec::from_iter(kinds.flat_map(|it| it.iter().take(BINDING_LISTED)).cloned())
+}
+
+/// The ramps within the day, and the buses' own voltage limits.
+pub fn all_binding(case: &Case, ramps: &[Ramp], periods: &[GridState]) -> Vec<Binding> {
     let mut all = Vec::new();
     let mut note = |kind, element, periods: usize| {
         let periods = periods as u32;
@@ -52,15 +59,17 @@ pub fn binding(case: &Case, ramps: &[Ramp], periods: &[GridState]) -> Vec<Bindin
         note(Kind::HighVoltage, Element::Bus(bus.id), high);
     }
     all.sort_by_key(|it| Reverse((it.kind, it.periods)));
-    let kinds = all.chunk_by(|a, b| a.kind == b.kind);
-    kinds
-        .flat_map(|it| it.iter().take(BINDING_LISTED))
-        .cloned()
-        .collect()
+    all
+}
+
+pub fn congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
+    let mut all = all_congested(case, periods);
+    all.truncate(CONGESTED_LISTED);
+    all
 }
 
 /// The greatest excess comes first, since a larger imbalance hides it in `overload_mw`.
-pub fn congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
+pub fn all_congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
     let congestion = |row: usize, rating_mva: f64, loads: Vec<f64>| Congestion {
         branch: row as u32 + 1,
         from_bus: case.buses[case.branches[row].from].id,
@@ -89,7 +98,6 @@ pub fn congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
     let mut congested: Vec<_> = loaded.chain(turned).filter(|it| it.periods > 0).collect();
     let overload_kva = |line: &Congestion| (1e3 * (line.peak_mva - line.rating_mva)) as u64;
     congested.sort_by_key(|line| Reverse((overload_kva(line), line.periods)));
-    congested.truncate(CONGESTED_LISTED);
     congested
 }
 

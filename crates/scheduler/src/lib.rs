@@ -17,6 +17,7 @@ mod listings;
 mod lookout;
 mod memory;
 mod metrics;
+mod misses;
 mod outputs;
 mod plan;
 mod punctual;
@@ -26,6 +27,7 @@ mod solver;
 pub mod study;
 mod supplies;
 mod time;
+mod unheeded;
 
 use std::sync::Arc;
 

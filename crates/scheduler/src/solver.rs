@@ -209,7 +209,8 @@ impl Job {
         let span = |it: &Frozen| (it.cycle.number, it.cycle.start, it.cycle.periods);
         let is_same = |(a, b): (&FrozenArea, &FrozenArea)| {
             (a.basis, &a.terms) == (b.basis, &b.terms)
-                && (a.basis.version().is_some() || a.fallback == b.fallback)
+                && (a.basis.version().is_some()
+                    || (a.fallback, a.drift_mva) == (b.fallback, b.drift_mva))
         };
         Arc::ptr_eq(&self.inputs, inputs)
             && span(&self.frozen) == span(frozen)

@@ -126,6 +126,7 @@ impl BoxSite {
             outer: facets.clone(),
             error_mva: 0.0,
             tolerance_mva: None,
+            miss: None,
         };
         Summary {
             format: Default::default(),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::Envelope;
 use crate::table::{MISSHAPEN, Table};
 use crate::{
-    DecodeError, Digest, JsonFormat, Link, MAX_COLUMNS, MAX_PERIODS, Period, Quality, Summary,
+    DecodeError, Digest, JsonFormat, Link, MAX_COLUMNS, MAX_PERIODS, Miss, Period, Quality, Summary,
 };
 
 pub const MAX_SUMMARY_BYTES: usize = 4_000_000;
@@ -17,15 +17,46 @@ pub const MAX_SUMMARY_BYTES: usize = 4_000_000;
 const MAX_NUMBERS: usize = 1_000_000;
 /// A long summary may have this many for each period instead. One with four classes of store has 1,500.
 const MAX_NUMBERS_EACH: usize = 4_000;
-const ENVELOPE: Envelope = Envelope {
-    magic: *b"FGSM",
-    version: 2,
-};
-/// The same, after the digest of its proof.
-const NAMING: Envelope = Envelope {
-    version: 3,
-    ..ENVELOPE
-};
+
+/// What stands before and after a [`StoredSummary`].
+#[derive(Clone, Copy)]
+struct Form {
+    /// The digest of its proof comes first.
+    names_proof: bool,
+    /// A table of each period's [`Miss`] comes last.
+    has_misses: bool,
+}
+
+impl Form {
+    const FIRST_VERSION: u8 = 2;
+
+    fn envelope(self) -> Envelope {
+        Envelope {
+            magic: *b"FGSM",
+            version: Self::FIRST_VERSION
+                + u8::from(self.names_proof)
+                + 2 * u8::from(self.has_misses),
+        }
+    }
+
+    /// By the version that the bytes give. Opening them shows whether they are of it.
+    fn of(bytes: &[u8]) -> Self {
+        let version = bytes
+            .get(4)
+            .map_or(0, |it| it.saturating_sub(Self::FIRST_VERSION));
+        Self {
+            names_proof: version & 1 != 0,
+            has_misses: version & 2 != 0,
+        }
+    }
+
+    fn open<'a, T: Deserialize<'a>>(self, bytes: &'a [u8]) -> Result<T, DecodeError> {
+        match self.names_proof {
+            true => Ok(self.envelope().open::<(Digest, T)>(bytes)?.1),
+            false => self.envelope().open(bytes),
+        }
+    }
+}
 
 /// A summary whose tables are still packed.
 #[derive(Serialize, Deserialize)]
@@ -39,6 +70,8 @@ pub struct StoredSummary<'a> {
     pub(crate) links: Table<'a>,
     /// Every link's terms, end to end.
     pub(crate) terms: Table<'a>,
+    #[serde(skip)]
+    misses: Option<Table<'a>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,15 +103,32 @@ impl Encoded {
 
     /// As [`Summary::encode_naming`].
     pub fn naming(&self, proof: Digest) -> Vec<u8> {
-        let contents = ENVELOPE.contents(&self.0).expect("it was sealed here");
-        [&NAMING.seal(&proof), contents].concat()
+        let plain = Form::of(&self.0);
+        let contents = plain
+            .envelope()
+            .contents(&self.0)
+            .expect("it was sealed here");
+        let naming = Form {
+            names_proof: true,
+            ..plain
+        };
+        [&naming.envelope().seal(&proof), contents].concat()
     }
 }
 
 impl Summary {
     /// Encodes a summary that passes [`Summary::validate`]. Its evidence names these bytes.
     pub fn encode(&self) -> Vec<u8> {
-        ENVELOPE.seal(&self.stored())
+        let stored = self.stored();
+        let envelope = Form {
+            names_proof: false,
+            has_misses: stored.misses.is_some(),
+        }
+        .envelope();
+        match &stored.misses {
+            Some(misses) => envelope.seal(&(&stored, misses)),
+            None => envelope.seal(&stored),
+        }
     }
 
     /// The form that the registry takes. `proof` is a digest of its evidence and its inputs.
@@ -88,7 +138,10 @@ impl Summary {
 
     /// The digest that [`Self::encode_naming`] was given, if these bytes are of that form.
     pub fn named_proof(bytes: &[u8]) -> Option<Digest> {
-        Some(Digest(*NAMING.contents(bytes).ok()?.first_chunk()?))
+        let form = Some(Form::of(bytes)).filter(|it| it.names_proof)?;
+        Some(Digest(
+            *form.envelope().contents(bytes).ok()?.first_chunk()?,
+        ))
     }
 
     fn stored(&self) -> StoredSummary<'static> {
@@ -113,7 +166,10 @@ impl Summary {
         let heads = (links.clone()).map(|link| [link.terms.len() as f64, link.max]);
         let terms = links.flat_map(|link| &link.terms);
         let terms = terms.map(|&(period, column, a)| [period as f64, column as f64, a]);
+        let misses = self.periods.iter().filter_map(|it| it.miss);
+        let misses = Vec::from_iter(misses.flat_map(Miss::numbers));
         StoredSummary {
+            misses: (!misses.is_empty()).then(|| Table::new(&misses, Miss::NUMBERS)),
             area: self.area.clone(),
             quality: self.quality,
             interface_voltage_pu: self.interface_voltage_pu,
@@ -131,7 +187,7 @@ impl Summary {
             area: stored.area,
             quality: stored.quality,
             interface_voltage_pu: stored.interface_voltage_pu,
-            periods: periods(stored.periods)?,
+            periods: periods(stored.periods, stored.misses)?,
             links: links(&stored.links, &stored.terms)?,
         };
         summary.validate()?;
@@ -145,9 +201,15 @@ impl<'a> StoredSummary<'a> {
         if bytes.len() > MAX_SUMMARY_BYTES {
             return Err(DecodeError::TooLarge(bytes.len()));
         }
-        let stored: Self = match Summary::named_proof(bytes) {
-            Some(_) => NAMING.open::<(Digest, _)>(bytes)?.1,
-            None => ENVELOPE.open(bytes)?,
+        let form = Form::of(bytes);
+        let stored: Self = if form.has_misses {
+            let (stored, misses) = form.open(bytes)?;
+            Self {
+                misses: Some(misses),
+                ..stored
+            }
+        } else {
+            form.open(bytes)?
         };
         stored.check_size().map(|()| stored)
     }
@@ -159,7 +221,9 @@ impl<'a> StoredSummary<'a> {
 
     fn check_size(&self) -> Result<(), DecodeError> {
         let of_periods = self.periods.iter().flat_map(|p| [&p.facets, &p.outer]);
-        let tables = of_periods.chain([&self.links, &self.terms]);
+        let tables = of_periods
+            .chain([&self.links, &self.terms])
+            .chain(&self.misses);
         let most = MAX_NUMBERS.max(MAX_NUMBERS_EACH * self.periods.len().min(MAX_PERIODS));
         if tables.map(Table::numbers).fold(0, usize::saturating_add) > most {
             return Err(DecodeError::Malformed(
@@ -178,7 +242,15 @@ impl<'a> StoredSummary<'a> {
     }
 }
 
-fn periods(stored: Vec<StoredPeriod>) -> Result<Vec<Period>, DecodeError> {
+fn periods(stored: Vec<StoredPeriod>, misses: Option<Table>) -> Result<Vec<Period>, DecodeError> {
+    let misses = misses.map(|it| it.values(Miss::NUMBERS)).transpose()?;
+    if misses
+        .as_ref()
+        .is_some_and(|it| it.len() != Miss::NUMBERS * stored.len())
+    {
+        return Err(MISSHAPEN);
+    }
+    let mut misses = misses.iter().flat_map(|it| it.as_chunks().0);
     let mut columns = Vec::new();
     let period = |stored: StoredPeriod| {
         if !stored.columns.is_empty() {
@@ -193,6 +265,7 @@ fn periods(stored: Vec<StoredPeriod>) -> Result<Vec<Period>, DecodeError> {
             columns: columns.clone(),
             error_mva: stored.error_mva,
             tolerance_mva: stored.tolerance_mva,
+            miss: misses.next().copied().map(Miss::from_numbers),
         })
     };
     stored.into_iter().map(period).collect()

@@ -28,6 +28,24 @@ pub struct Findings {
     /// The ramps and voltages that are at a limit in most periods.
     #[serde(default)]
     pub binding: Vec<Binding>,
+    /// The branches that lack most room for the areas' misses, from the worst.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shortages: Vec<Shortage>,
+    /// Alarms for limits that the case states, and that no solve keeps.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unheeded: Vec<String>,
+}
+
+/// A branch that keeps its rating at the setpoints, but may not if areas miss them by what their terms allow.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shortage {
+    /// Its row in the transmission case, from 1.
+    pub branch: u32,
+    /// The worst period, and the contingency if that is after one.
+    pub period: u32,
+    pub contingency: Option<String>,
+    pub loading_mva: f64,
+    pub rating_mva: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +97,8 @@ impl Findings {
             worst: worst.into_values().cloned().collect(),
             security: Studied::default(),
             binding: Vec::new(),
+            shortages: Vec::new(),
+            unheeded: Vec::new(),
         }
     }
 }
@@ -129,6 +149,24 @@ pub fn alarms(header: &Header, findings: Option<&Findings>) -> Vec<String> {
             worst.unwrap_or_default()
         ));
     }
+    if let Some([worst, others @ ..]) = findings.map(|it| &it.shortages[..]) {
+        let Shortage {
+            branch,
+            loading_mva,
+            rating_mva,
+            ..
+        } = worst;
+        let after = worst.contingency.as_ref().map(|it| format!(" after {it}"));
+        let time = time_of(worst.period).map(|it| format!(" at {it}"));
+        let others = Vec::from_iter(others.iter().map(|it| format!("branch {}", it.branch)));
+        let others = (!others.is_empty())
+            .then(|| format!(". It lacks it on {} too", grid::some_of(&others)));
+        found.push(format!(
+            "lacks room for the areas' stated errors: branch {branch} may carry {loading_mva:.2} of its {rating_mva:.2} MVA{}",
+            String::from_iter([after, time, others].into_iter().flatten())
+        ));
+    }
+    found.extend(findings.iter().flat_map(|it| it.unheeded.clone()));
     if findings.is_some_and(|it| it.ending == Ending::Unproven) {
         found.push("is unproven: another schedule may break the limits less, or not at all".into());
     }

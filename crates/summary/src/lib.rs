@@ -11,6 +11,7 @@ mod envelope;
 mod facets;
 mod findings;
 mod merkle;
+mod miss;
 mod packing;
 pub mod polygon;
 mod prices;
@@ -26,9 +27,10 @@ pub use digest::Digest;
 pub use encoding::{Encoded, MAX_SUMMARY_BYTES, StoredSummary};
 pub use envelope::DecodeError;
 pub use facets::Facets;
-pub use findings::{Binding, Ending, Findings};
+pub use findings::{Binding, Ending, Findings, Shortage};
 pub use grid::PERIOD;
 pub use grid::limits::PERIODS as MAX_PERIODS;
+pub use miss::Miss;
 pub use prices::Prices;
 pub use schedule::{
     Basis, Congestion, Costs, Delivery, FallbackReason, Header, Part, Schedule, ScheduleId,

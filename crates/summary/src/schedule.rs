@@ -240,7 +240,7 @@ enum FindingsPart {
 }
 
 /// That of the schedules which this release makes.
-const EDITION: u8 = 5;
+const EDITION: u8 = 6;
 
 #[derive(Serialize, Deserialize)]
 struct Stamped<T> {

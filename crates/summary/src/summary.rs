@@ -5,7 +5,7 @@ use std::fmt;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{Facets, MAX_PERIODS, PERIOD};
+use crate::{Facets, MAX_PERIODS, Miss, PERIOD};
 
 pub const MAX_COLUMNS: usize = 32;
 /// Far past any real exchange, and small enough that no dot product overflows.
@@ -80,6 +80,9 @@ pub struct Period {
     /// How far the exchange may miss, in a period too rigid to hold it across the voltage band.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tolerance_mva: Option<f64>,
+    /// How far the stated forecast errors may move it besides. Every period has one, or none does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub miss: Option<Miss>,
 }
 
 /// Joins periods: the sum of its terms is at most `max`.
@@ -132,6 +135,11 @@ impl Summary {
         require(
             (1..=MAX_PERIODS).contains(&self.periods.len()),
             "needs 1 to 672 periods",
+        )?;
+        let has_miss = self.periods[0].miss.is_some();
+        require(
+            self.periods.iter().all(|it| it.miss.is_some() == has_miss),
+            "must state a miss in every period, or in none",
         )
     }
 
@@ -167,16 +175,18 @@ fn check_period(period: &Period, start: Option<Timestamp>) -> Result<(), &'stati
         "has facets that don't match its columns",
     )?;
     let errors = [period.error_mva, period.tolerance_mva.unwrap_or(0.0)];
+    let misses = period.miss.unwrap_or_default().numbers();
     let numbers = [
-        &period.plan,
+        &period.plan[..],
         &errors,
+        &misses,
         period.facets.values(),
         period.outer.values(),
     ];
     require(numbers.into_iter().all(are_sane), BAD_NUMBER)?;
     require(
-        errors.iter().all(|error| *error >= 0.0),
-        "has a negative error or tolerance",
+        errors.iter().chain(&misses).all(|error| *error >= 0.0),
+        "has a negative error, tolerance or miss",
     )
 }
 

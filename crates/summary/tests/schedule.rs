@@ -239,5 +239,5 @@ fn only_a_bare_hash_can_stand_for_further_areas() {
     assert_ne!(forged(2).id(), whole.id());
     let given = with_findings(Ending::Optimal, &[], FallbackReason::Missing).for_parties();
     let given = Schedule::decode(&given.encode()).unwrap();
-    assert_eq!((given.may_hide_areas(), given.edition()), (false, 5));
+    assert_eq!((given.may_hide_areas(), given.edition()), (false, 6));
 }

@@ -31,9 +31,38 @@ fn both_encodings_are_lossless() {
 }
 
 #[test]
+fn misses_come_back_in_every_form_and_only_whole() {
+    let (mut summary, proof) = (sample(), Digest::of(b"a proof"));
+    let plain = summary.encode();
+    let miss = |mw| {
+        Some(Miss {
+            p_mw: [0.25, mw],
+            q_mvar: [0.5, 0.75],
+            of_loads_mva: 0.125,
+        })
+    };
+    summary.periods[1].miss = miss(3.0);
+    assert!(summary.validate().is_err());
+    summary.periods[0].miss = miss(-1.0);
+    assert!(summary.validate().is_err());
+    summary.periods[0].miss = miss(1.1);
+    let (bytes, naming) = (summary.encode(), summary.encode_naming(proof));
+    assert_eq!([plain[4], bytes[4], naming[4]], [2, 4, 5]);
+    assert_eq!(
+        [&bytes, &naming].map(|it| Summary::named_proof(it)),
+        [None, Some(proof)]
+    );
+    assert_eq!(Summary::decode(&bytes).unwrap(), summary);
+    assert_eq!(Summary::decode(&naming).unwrap(), summary);
+    assert!(Summary::decode(&bytes[..plain.len()]).is_err());
+    let json = serde_json::to_string(&summary).unwrap();
+    assert_eq!(serde_json::from_str::<Summary>(&json).unwrap(), summary);
+}
+
+#[test]
 fn other_formats_are_refused() {
     let mut bytes = sample().encode();
-    for version in [1, 4] {
+    for version in [1, 6] {
         bytes[4] = version;
         assert_eq!(Summary::decode(&bytes), Err(DecodeError::Version(version)));
     }

@@ -133,6 +133,7 @@ impl Design {
                 outer: Facets::new(2),
                 error_mva: 0.0,
                 tolerance_mva: None,
+                miss: None,
             }
         };
         let terms = (0..periods).map(|period| (period, USE, 1.0)).collect();

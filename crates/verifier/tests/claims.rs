@@ -117,6 +117,7 @@ fn verdict(change: impl FnOnce(&mut Draft)) -> Result<(), String> {
         outer: Facets::new(2),
         error_mva: 0.0,
         tolerance_mva: draft.tolerance_mva,
+        miss: None,
     };
     let claim = Claim {
         day: &draft.day,

@@ -165,7 +165,9 @@ def table(lines, width):
 
 def digest(summary):
     """That by which evidence names the contents of a `summary.json`."""
-    out = [b"FGSM\2", text(summary["area"]), bytes([summary["quality"] == "full"])]
+    misses = [it["miss"] for it in summary["periods"] if "miss" in it]
+    out = [b"FGSM\4" if misses else b"FGSM\2", text(summary["area"])]
+    out.append(bytes([summary["quality"] == "full"]))
     out += [doubles(*summary["interface_voltage_pu"]), varint(len(summary["periods"]))]
     for n, it in enumerate(summary["periods"]):
         names = [] if n else it["columns"]
@@ -183,6 +185,8 @@ def digest(summary):
         out.append(b"\1" + doubles(it["tolerance_mva"]) if "tolerance_mva" in it else b"\0")
     out.append(table([(len(it["terms"]), it["max"]) for it in summary["links"]], 2))
     out.append(table([term for it in summary["links"] for term in it["terms"]], 3))
+    if misses:
+        out.append(table([(*it["p_mw"], *it["q_mvar"], it["of_loads_mva"]) for it in misses], 5))
     return blake3(b"".join(out))
 
 

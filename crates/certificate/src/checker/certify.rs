@@ -102,6 +102,7 @@ impl Checker<'_> {
             outer: Facets::from_values(2, proven.outer.facets.concat()),
             error_mva: (error_mva as f32).next_up().into(),
             tolerance_mva: proven.tolerance_mva,
+            miss: proven.miss,
         }
     }
 }

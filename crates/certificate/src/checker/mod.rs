@@ -7,6 +7,7 @@ mod certify;
 mod draft;
 pub(crate) mod firm;
 mod interface;
+mod miss;
 mod outer;
 mod plan;
 mod stage;
@@ -53,6 +54,7 @@ pub struct ProvenPeriod {
     least_use: f64,
     nudge_mva: f64,
     tolerance_mva: Option<f64>,
+    miss: Option<summary::Miss>,
 }
 
 /// Checks claims about one day. Threads share it, each with a prover of its own.
@@ -157,7 +159,7 @@ impl<'a> Checker<'a> {
         facets: Vec<Facet>,
     ) -> Result<ProvenPeriod, Rejected> {
         let (cut, nudge_mva) = (self.cut(&proven, &facets), proven.draft.nudge_mva());
-        let tolerance_mva = proven.tolerance_mva();
+        let (tolerance_mva, miss) = (proven.tolerance_mva(), miss::miss(self.day, &proven));
         let ProvenTriangulation {
             period,
             figures,
@@ -210,6 +212,7 @@ impl<'a> Checker<'a> {
             least_use,
             nudge_mva,
             tolerance_mva,
+            miss,
         })
     }
 }

@@ -41,9 +41,7 @@ impl Case {
         self.add_generators(&mut circuit, &mut problems);
         for (branch, row) in self.branches.iter().zip(1..) {
             let mut link = self.link(branch, row);
-            // What it may not carry in an emergency, it may not carry for good.
-            let stated = branch.rate_b_mva.into_iter().chain(branch.rate_c_mva);
-            if let Some(mva) = stated.reduce(f64::min)
+            if let Some(mva) = branch.least_emergency_mva()
                 && meaning.indirect_limits
                 && !link.branch.is_rated()
             {

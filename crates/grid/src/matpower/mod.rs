@@ -72,6 +72,8 @@ pub struct Generator {
     pub reactive_cost: Option<Cost>,
     /// Two points of its capability curve, each a P with the least and the most Q there.
     pub capability: Option<[[f64; 3]; 2]>,
+    /// `ramp_agc` in MW a minute, `ramp_10` and `ramp_30` in MW, and `ramp_q` in Mvar a minute, where they are limits.
+    pub ramps: [Option<f64>; 4],
 }
 
 /// It draws a power at its from end, and gives that less its losses at the other.
@@ -131,6 +133,14 @@ impl Branch {
             0.0 => f64::INFINITY,
             rate => rate,
         }
+    }
+
+    /// The lesser of `rateB` and `rateC`. What it may not carry in an emergency, it may not carry for good.
+    pub fn least_emergency_mva(&self) -> Option<f64> {
+        self.rate_b_mva
+            .into_iter()
+            .chain(self.rate_c_mva)
+            .reduce(f64::min)
     }
 
     pub fn shunts(&self) -> [Complex; 2] {

@@ -251,6 +251,11 @@ fn generator(row: &Row, positions: &HashMap<u64, usize>) -> Result<Generator> {
         cost: None,
         reactive_cost: None,
         capability: capability(row)?,
+        ramps: [17, 18, 19, 20].map(|column| {
+            row.optional(column)
+                .ok()
+                .filter(|it| *it > 0.0 && it.is_finite())
+        }),
     })
 }
 

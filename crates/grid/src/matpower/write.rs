@@ -6,7 +6,7 @@ use super::{Case, Cost};
 
 impl Case {
     /// The text of a case file that defines the function `name`. It has `gencost` if every
-    /// generator has a cost. DC lines, capability curves and costs of Q are left out.
+    /// generator has a cost. DC lines, capability curves, ramps and costs of Q are left out.
     pub fn to_text(&self, name: &str) -> String {
         let mut text = format!(
             "function mpc = {name}\nmpc.version = '2';\nmpc.baseMVA = {};\n",

@@ -101,6 +101,16 @@ impl AreaSet {
         members.into_iter().zip(found).map(set).collect()
     }
 
+    /// Each one's first period alone. That holds all that the whole set allows in it, and may hold more.
+    pub fn first_periods<'a>(sets: impl Iterator<Item = &'a Self>) -> Vec<Result<Self, Unusable>> {
+        Self::prepare(&Vec::from_iter(sets.map(|it| it.shape.first.clone())))
+    }
+
+    /// The setpoints that are as near its plan as it allows.
+    pub fn on_plan(&self) -> Vec<Vec<f64>> {
+        self.setpoints(self.nearest())
+    }
+
     pub fn periods(&self) -> usize {
         self.shape.widths.len()
     }

@@ -1,7 +1,7 @@
 //! A summary's facets and links, rearranged for the Newton step.
 
 use grid::Complex;
-use summary::Summary;
+use summary::{Miss, Summary};
 
 use super::facets::Facets;
 use super::layout::{Columns, Layout};
@@ -23,6 +23,10 @@ pub struct Shape {
     pub(super) plans: Vec<Complex>,
     /// How far the area may miss each period's setpoint.
     pub(crate) tolerances_mva: Vec<f64>,
+    /// How far forecast error may move it besides. It is empty if the summary doesn't say.
+    pub(crate) misses: Vec<Miss>,
+    /// The first period, with the links that join it to no other.
+    pub(super) first: Summary,
     pub(crate) facets: Facets,
     /// For each of the layout's slots, the link's coefficients in the joined columns.
     pub(super) slots: Table<f64>,
@@ -46,6 +50,7 @@ type Reaches = Table<[f64; 2]>;
 impl Shape {
     /// Takes a summary that passes [`Summary::validate`].
     pub fn new(summary: &Summary) -> Result<Self, Unusable> {
+        let first = first_period(summary);
         let summary = &*well_scaled(summary);
         let periods = &summary.periods;
         let widths: Vec<_> = periods.iter().map(|p| p.columns.len()).collect();
@@ -95,6 +100,8 @@ impl Shape {
             tolerances_mva: Vec::from_iter(
                 periods.iter().map(|it| it.tolerance_mva.unwrap_or(0.0)),
             ),
+            misses: periods.iter().filter_map(|it| it.miss).collect(),
+            first,
             slots: dense,
             terms: Table::from_fn(1, terms.len(), |_, term| terms[term].1),
             link_bounds: links.iter().map(|link| link.max + MARGIN).collect(),
@@ -175,6 +182,20 @@ impl Shape {
             .iter()
             .map(|&column| last[column])
             .sum()
+    }
+}
+
+fn first_period(summary: &Summary) -> Summary {
+    let links = summary.links.iter();
+    Summary {
+        area: summary.area.clone(),
+        periods: summary.periods[..1].to_vec(),
+        links: Vec::from_iter(
+            links
+                .filter(|it| it.terms.iter().all(|term| term.0 == 0))
+                .cloned(),
+        ),
+        ..*summary
     }
 }
 

@@ -10,6 +10,7 @@ use crate::area::Care;
 use crate::barrier::Aim;
 use crate::day::Candidate;
 use crate::ramp::Ramps;
+use crate::secure::Key;
 
 /// The areas' part of the lower bound has this share of the barrier. A lower one is slower to reach.
 const BARRIER_SHARE: f64 = 0.25;
@@ -28,6 +29,8 @@ pub struct Bound {
     pub on_plan: Option<f64>,
     /// With no margins kept, that is less by this much.
     pub rent_of_margins: f64,
+    /// For each period, what it loses for each MVA by which a limit on a transfer is raised. Empty if that isn't known.
+    pub transfer_prices: Vec<Vec<(Key, f64)>>,
     /// For each period, where the AC equations were linearised.
     pub voltages: Vec<Vec<Complex>>,
 }
@@ -39,6 +42,7 @@ impl Bound {
         trusting: f64::NEG_INFINITY,
         on_plan: None,
         rent_of_margins: 0.0,
+        transfer_prices: Vec::new(),
         voltages: Vec::new(),
     };
 }
@@ -149,6 +153,9 @@ impl Joint<'_> {
                 .bill_on_plan(|period| day.fixed[period].clone())
                 .map(|bill| others + bill),
             rent_of_margins: periods.iter().filter_map(|it| it.2).sum(),
+            transfer_prices: Vec::from_iter(
+                self.periods.iter().map(|it| it.grid.transfer_prices()),
+            ),
             ..floor
         }
     }
@@ -171,6 +178,7 @@ impl Joint<'_> {
             trusting,
             on_plan: None,
             rent_of_margins: 0.0,
+            transfer_prices: Vec::new(),
             voltages: periods.iter().map(|it| it.state.voltages.clone()).collect(),
         }
     }
@@ -190,6 +198,7 @@ impl Joint<'_> {
             floor: cost,
             on_plan: None,
             rent_of_margins: 0.0,
+            transfer_prices: Vec::new(),
             voltages,
         }
     }

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use summary::Trouble;
 
-use super::{Margins, usable_mva};
+use super::{Margin, Margins};
 use crate::least::{Effort, is_as_lawful, is_more_secure};
 use crate::network::CLEAR_SHARE;
-use crate::secure::{SECURE, gravity};
-use crate::{Ending, GridState, Haste, Hurry, Outcome, Transmission};
+use crate::secure::{SECURE, gravity, unsecured_before};
+use crate::{Ending, GridState, Haste, Hurry, Outcome, Rules, Transmission};
 
 /// The most solves with fewer margins. A large grid has one.
 const MOST_RETRIES: usize = 4;
@@ -18,21 +18,40 @@ const NEAR: f64 = 1e-3;
 
 /// Takes each period's margins, and a way to solve with any. With an empty list, no period has them.
 pub fn where_harmless(
-    grid: &Transmission,
+    (grid, rules): (&Transmission, &Rules),
     mut margins: Vec<Margins>,
     haste: Hurry,
     solve: impl Fn(&[Margins], Effort, Hurry) -> Outcome,
 ) -> Outcome {
-    // A solve that begins in haste has no time to find out what they cause.
-    if margins.is_empty() || haste() > Haste::None {
+    if margins.is_empty() {
         return solve(&[], Effort::Full, haste);
+    }
+    let none = Vec::from_iter(margins.iter().map(Margins::given_up));
+    let without = |haste: Hurry| solve(&none, Effort::Full, haste);
+    // In haste there may be time for only one, so the one that can do no harm comes first.
+    if haste() > Haste::None {
+        let bare = without(haste);
+        let with = |haste: Hurry| solve(&margins, Effort::Trial, haste);
+        let with = (!bare.shortages.is_empty()).then(|| Haste::Spent.solve_before(haste, with));
+        return (with
+            .flatten()
+            .filter(|it| harmed_periods(it, &bare).is_empty()))
+        .unwrap_or(bare);
     }
     let mut last = solve(&margins, Effort::Trial, haste);
     let is_balanced = last.ending != Ending::Failed;
-    if is_balanced && last.violations.is_none() && last.security.unsecured().next().is_none() {
+    // A large grid is seldom secure against everything, and isn't solved again unless the last cycle secured more.
+    let known = match grid.is_large() {
+        true => unsecured_before(grid, rules),
+        false => BTreeSet::new(),
+    };
+    let is_as_secure = last
+        .security
+        .unsecured()
+        .all(|it| known.contains(&it.contingency));
+    if is_balanced && last.violations.is_none() && is_as_secure {
         return last;
     }
-    let without = |haste: Hurry| solve(&[], Effort::Full, haste);
     let bare = match is_balanced {
         true => Haste::Overdue.solve_before(haste, without),
         false => Some(without(haste)),
@@ -63,7 +82,7 @@ pub fn where_harmless(
             let has_eased = state.is_some_and(|it| own.give_up_strained(grid, it));
             // The trial may only have lacked effort.
             if retry == MOST_RETRIES || retry > 1 && !has_eased {
-                *own = Margins::default();
+                *own = own.given_up();
             }
         }
         let again = |haste: Hurry| solve(&margins, Effort::Full, haste);
@@ -83,21 +102,29 @@ pub fn where_harmless(
 impl Margins {
     /// Those that this dispatch enters, or keeps at more than any generator's price. Returns whether there were any.
     fn give_up_strained(&mut self, grid: &Transmission, state: &GridState) -> bool {
-        let each = grid.branches.iter().zip(&*self.0).map(|(branch, &margin)| {
-            let ends = &grid.case().branches[branch.row];
-            let rent = (state.prices[ends.from] - state.prices[ends.to]).abs();
-            let least = if rent > grid.dearest_mwh() {
-                -NEAR
-            } else {
-                NEAR
-            };
-            let is_strained = branch.rating.is_some_and(|mva| {
-                state.loading_mva(branch.row) - usable_mva(mva, margin) > least * mva
+        let each = grid
+            .branches
+            .iter()
+            .zip(&*self.kept)
+            .map(|(branch, &margin)| {
+                let ends = &grid.case().branches[branch.row];
+                let rent = (state.prices[ends.from] - state.prices[ends.to]).abs();
+                let least = if rent > grid.dearest_mwh() {
+                    -NEAR
+                } else {
+                    NEAR
+                };
+                let is_strained = branch.rating.is_some_and(|mva| {
+                    margin.capped(mva).worst_of(branch, state) - mva > least * mva
+                });
+                if is_strained {
+                    Margin::default()
+                } else {
+                    margin
+                }
             });
-            if is_strained { 0.0 } else { margin }
-        });
         let left = each.collect();
-        std::mem::replace(&mut self.0, left) != self.0
+        std::mem::replace(&mut self.kept, left) != self.kept
     }
 }
 

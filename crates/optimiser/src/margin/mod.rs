@@ -1,129 +1,138 @@
-//! The room that each branch keeps for areas that miss their setpoints by their stated tolerances.
+//! The room that each branch keeps for areas that miss their setpoints by what their terms allow.
 //!
 //! A margin has an overload's ordinary penalty, but entering it is no violation, and it [gives way](give_way) to real limits.
+//! Where it is entered or given up, the schedule names a [shortage].
 
 mod give_way;
 mod plans;
+mod shortage;
+mod sums;
 
 pub use give_way::where_harmless;
 pub use plans::{price_plans, true_cost};
+pub use shortage::shortages;
+pub use sums::margins;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::crew::Crew;
-use crate::outage::{Pair, Point, Topology};
-use crate::transmission::Conditions;
-use crate::{Area, GridState, Offer, Outlook, Rules, Transmission};
+use grid::Complex;
 
-/// Shares are those of the idle grid. This multiple allows for losses and a loaded one.
-const ALLOWANCE: f64 = 1.1;
-/// No claim of a tolerance takes more than this share of a rating.
-const MOST_SHARE: f64 = 0.5;
+use crate::outage::{Pair, apply};
+use crate::transmission::Branch;
+use crate::{GridState, Transmission};
 
-/// In MVA, by each branch's place. It is empty if no area has a tolerance.
-#[derive(Clone, Default)]
-pub struct Margins(Arc<[f64]>);
+/// No margin takes more than this share of a rating, since a limit needs an inside.
+const MOST_SHARE: f64 = 0.9;
+/// On a large grid, a trip is taken to multiply a branch's margin by this at most, until it has a guard.
+const MOST_RISE: f64 = 3.0;
 
-impl Margins {
-    pub fn exist(&self) -> bool {
-        !self.0.is_empty()
+/// The disc of what misses may add to a power, in MVA. It is off centre where they mostly go one way,
+/// so a branch that the sun fills keeps no room for less sun.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Margin {
+    pub shift: Complex,
+    pub spread: f64,
+}
+
+impl Margin {
+    /// The most that it adds in any direction.
+    pub fn size(self) -> f64 {
+        self.worst(Complex::ZERO)
     }
 
-    pub fn of(&self, place: usize) -> f64 {
-        self.0.get(place).copied().unwrap_or(0.0)
+    /// The largest loading that this power may come to.
+    pub fn worst(self, power: Complex) -> f64 {
+        (power + self.shift).norm_sqr().sqrt() + self.spread
+    }
+
+    /// The same at the worse end of its branch.
+    fn worst_of(self, branch: &Branch, state: &GridState) -> f64 {
+        let power = |end: usize| state.flows[branch.row][end ^ usize::from(branch.is_reversed)];
+        self.worst(power(0)).max(self.at_end(1).worst(power(1)))
+    }
+
+    /// A branch's is for the power into its first end.
+    pub fn at_end(self, end: usize) -> Self {
+        Self {
+            shift: if end == 0 { self.shift } else { -self.shift },
+            ..self
+        }
+    }
+
+    pub fn through(self, shares: &Pair) -> Self {
+        Self {
+            shift: apply(shares, self.shift),
+            spread: stretch(*shares) * self.spread,
+        }
+    }
+
+    /// As much of it as a solve keeps within this rating.
+    pub fn capped(self, rating: f64) -> Self {
+        let share = (MOST_SHARE * rating / self.spread).min(1.0);
+        Self {
+            shift: self.shift * share,
+            spread: self.spread * share,
+        }
     }
 }
 
-pub fn usable_mva(rating: f64, margin: f64) -> f64 {
-    rating - margin.min(MOST_SHARE * rating)
+impl std::iter::Sum for Margin {
+    fn sum<I: Iterator<Item = Self>>(each: I) -> Self {
+        each.fold(Self::default(), |sum, it| Self {
+            shift: sum.shift + it.shift,
+            spread: sum.spread + it.spread,
+        })
+    }
+}
+
+/// One period's, by each branch's place. An empty list is none.
+#[derive(Clone, Default)]
+pub struct Margins {
+    needed: Arc<[Margin]>,
+    /// The same, less those that have given way.
+    kept: Arc<[Margin]>,
+}
+
+impl Margins {
+    /// Whether the solve keeps any.
+    pub fn exist(&self) -> bool {
+        !self.kept.is_empty()
+    }
+
+    pub fn kept(&self, place: usize) -> Margin {
+        self.kept.get(place).copied().unwrap_or_default()
+    }
+
+    pub fn needed(&self, place: usize) -> Margin {
+        self.needed.get(place).copied().unwrap_or_default()
+    }
+
+    pub fn given_up(&self) -> Self {
+        Self {
+            needed: self.needed.clone(),
+            kept: Arc::default(),
+        }
+    }
+
+    /// For each branch, about the most that it may need after any trip: its own, and that of what trips.
+    /// On a large grid that would have nearly every loading noted.
+    pub fn most_after_trips(&self, grid: &Transmission) -> impl Iterator<Item = f64> {
+        let largest = self.needed.iter().map(|it| it.size()).fold(0.0, f64::max);
+        (0..grid.branches.len()).map(move |place| {
+            let own = self.needed(place).size();
+            match grid.is_large() {
+                true => (own + largest).min(MOST_RISE * own),
+                false => own + largest,
+            }
+        })
+    }
 }
 
 /// The largest size that it gives to a power of size 1.
-pub fn stretch([p, q]: Pair) -> f64 {
-    let turned = q * grid::Complex::I;
+fn stretch([p, q]: Pair) -> f64 {
+    let turned = q * Complex::I;
     (p - turned)
         .norm_sqr()
         .sqrt()
         .midpoint((p + turned).norm_sqr().sqrt())
-}
-
-/// For each period, or for none if no area has a tolerance.
-pub fn margins(
-    grid: &Transmission,
-    rules: &Rules,
-    outlooks: &[Outlook],
-    areas: &[Area],
-    threads: usize,
-) -> Vec<Margins> {
-    let tolerances = tolerances(areas);
-    if tolerances.is_empty() {
-        return Vec::new();
-    }
-    let mut outlooks = Vec::from_iter(outlooks.iter().map(Conditions::from));
-    Crew::with(threads, |crew| {
-        set_margins(crew, grid, rules, &tolerances, &mut outlooks)
-    });
-    outlooks.into_iter().map(|it| it.margins).collect()
-}
-
-fn set_margins(
-    crew: &Crew,
-    grid: &Transmission,
-    rules: &Rules,
-    tolerances: &BTreeMap<usize, Vec<f64>>,
-    outlooks: &mut [Conditions],
-) {
-    let idle = GridState::idle(grid.case());
-    let mut periods = Vec::from_iter(outlooks.iter_mut().enumerate());
-    crew.map(
-        periods.chunk_by_mut(|a, b| a.1.has_equipment_of(b.1)),
-        |alike| {
-            let outlook = &*alike[alike.len() / 2].1;
-            let is_fed = Vec::from_iter(grid.islands(outlook).iter().map(Option::is_some));
-            let mut sums = vec![vec![0.0; grid.branches.len()]; alike.len()];
-            for island in Topology::of_islands(grid, &outlook.branches_out, &is_fed, &[]) {
-                let point = Point::new((grid, &island), outlook, &rules.responses, &idle);
-                let mut shares = point.shares();
-                for (bus, mva) in tolerances.iter().filter(|it| island.is_live[*it.0]) {
-                    let each = shares(*bus).into_iter().zip(&island.is_closed);
-                    let sizes = Vec::from_iter(
-                        each.map(|(ends, is_closed)| f64::from(*is_closed) * size(ends)),
-                    );
-                    for (sums, (period, _)) in sums.iter_mut().zip(&*alike) {
-                        for (sum, size) in sums.iter_mut().zip(&sizes) {
-                            *sum += ALLOWANCE * mva[*period] * size;
-                        }
-                    }
-                }
-            }
-            for ((_, outlook), sums) in alike.iter_mut().zip(sums) {
-                outlook.margins = Margins(sums.into());
-            }
-        },
-    );
-}
-
-/// On an island where no generator responds there are no shares, so any branch may take the whole.
-fn size(ends: [Pair; 2]) -> f64 {
-    let most = stretch(ends[0]).max(stretch(ends[1]));
-    if most.is_finite() { most } else { 1.0 }
-}
-
-/// By bus and period.
-fn tolerances(areas: &[Area]) -> BTreeMap<usize, Vec<f64>> {
-    let mut all = BTreeMap::new();
-    for area in areas {
-        if let Offer::Flexible { set, .. } = area.offer
-            && set.shape.tolerances_mva.iter().any(|it| *it > 0.0)
-        {
-            let sums = all
-                .entry(area.bus.0)
-                .or_insert_with(|| vec![0.0; set.periods()]);
-            for (sum, mva) in sums.iter_mut().zip(&set.shape.tolerances_mva) {
-                *sum += mva;
-            }
-        }
-    }
-    all
 }

@@ -20,7 +20,7 @@ impl Model<'_> {
         exchanges: impl Iterator<Item = (Bus, Complex)> + Clone,
         state: &mut GridState,
     ) {
-        let (islands, ranges) = (self.grid.islands(outlook), self.voltage_ranges());
+        let (islands, ranges) = (self.grid.islands(outlook), self.voltage_ranges(outlook));
         let rows = self.grid.numbers.iter().enumerate();
         let dead = rows.filter_map(|(row, bus)| {
             let bus = bus.filter(|bus| islands[*bus].is_none())?;

@@ -8,7 +8,7 @@ use super::flow::Flows;
 use super::node::Nodes;
 use super::output::Outputs;
 use crate::lanes::*;
-use crate::margin::usable_mva;
+use crate::margin::Margin;
 use crate::transmission::Conditions;
 use crate::transmission::{Islands, Supply};
 
@@ -25,7 +25,7 @@ impl Model<'_> {
         barrier: f64,
     ) -> Vec<Nodes> {
         let (buses, loads) = (&self.grid.buses, self.grid.loads(outlook));
-        let mut ranges = self.voltage_ranges();
+        let mut ranges = self.voltage_ranges(outlook);
         ranges.resize(islands.len(), ANY_RANGE);
         for (range, island) in ranges.iter_mut().zip(islands) {
             *range = island.map_or(ANY_RANGE, |_| *range);
@@ -62,11 +62,10 @@ impl Model<'_> {
             .iter()
             .zip(self.grid.branches.chunks(LANES));
         let flows = groups.enumerate().map(|(index, (group, branches))| {
-            let usable = by_lane(|lane| {
+            let margins = std::array::from_fn(|lane| {
                 let rating = branches.get(lane).and_then(|it| it.rating);
-                rating.map_or(1.0, |mva| {
-                    usable_mva(mva, outlook.margins.of(index * LANES + lane)) / mva
-                })
+                let margin = outlook.margins.kept(index * LANES + lane);
+                rating.map_or_else(Margin::default, |mva| margin.capped(mva))
             });
             let live = by_lane(|lane| {
                 let branch = branches.get(lane).filter(|b| islands[b.buses[0]].is_some());
@@ -75,7 +74,7 @@ impl Model<'_> {
             Flows::new(
                 group,
                 live,
-                usable,
+                margins,
                 self.penalties.overload_per_mva,
                 barrier,
             )

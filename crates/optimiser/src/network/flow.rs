@@ -11,6 +11,7 @@ use super::turn::Turns;
 use crate::barrier::{Aim, Step, Tally};
 use crate::lanes::*;
 use crate::limit::Soft;
+use crate::margin::Margin;
 use crate::outage::{End, Pair};
 use crate::transmission::Branches;
 
@@ -28,8 +29,9 @@ pub struct Flows<'a> {
     pub power: [C64s; 2],
     pub limits: [Soft; 2],
     pub turns: Vec<Turns>,
-    /// What `|S|² / (2 · rating)` may reach.
+    /// What `|S + shift|² / (2 · rating)` may reach at the first end. At the other the shift is taken off.
     most: F64s,
+    shift: C64s,
     /// The part of `power` that the far bus takes part in.
     across: [C64s; 2],
     /// The reciprocal of each end's voltage.
@@ -39,15 +41,15 @@ pub struct Flows<'a> {
 }
 
 impl<'a> Flows<'a> {
-    /// Each branch is held to the `usable` share of its rating.
     pub fn new(
         branches: &'a Branches,
         live: F64s,
-        usable: F64s,
+        margins: [Margin; LANES],
         penalty: f64,
         barrier: f64,
     ) -> Self {
-        let most = by_lane(|lane| branches.half_rating.0[lane] * usable.0[lane].powi(2));
+        let usable = |lane: usize| 1.0 - margins[lane].spread * branches.per_rating.0[lane];
+        let most = by_lane(|lane| branches.half_rating.0[lane] * usable(lane).powi(2));
         let unloaded = F64s(most.0.map(|it| -it));
         let turns = |limits| Turns::new(limits, live, penalty, barrier);
         Self {
@@ -55,6 +57,7 @@ impl<'a> Flows<'a> {
             branches,
             live,
             most,
+            shift: pairs_by_lane(|lane| margins[lane].shift),
             power: [C64s::ZERO; 2],
             limits: [Soft::new(unloaded, 0.0, penalty, barrier); 2],
             across: [C64s::ZERO; 2],
@@ -72,13 +75,26 @@ impl<'a> Flows<'a> {
         (power, [near, far])
     }
 
+    /// The power into one end, in the middle of where the areas' misses may take it.
+    #[inline(always)]
+    fn shifted<S: Simd>(&self, simd: S, end: usize) -> C64<S> {
+        self.power[end].load(simd) + self.shift.load(simd) * [1.0, -1.0][end]
+    }
+
+    /// How much nearer to its limit one end is, at this power, than it would be with no margin.
+    #[inline(always)]
+    fn margin<S: Simd>(&self, simd: S, end: usize) -> F64<S> {
+        let more = self.shifted(simd, end).norm_sqr() - self.power[end].load(simd).norm_sqr();
+        let less = self.branches.half_rating.load(simd) - self.most.load(simd);
+        (more * self.branches.per_rating.load(simd) * 0.5 + less).max(0.0)
+    }
+
     /// The part of its limits' excess that is within margins.
     #[inline(always)]
     pub fn entered<S: Simd>(&self, simd: S) -> f64 {
-        let margin = self.branches.half_rating.load(simd) - self.most.load(simd);
         let mut sum = zero(simd);
-        for limit in &self.limits {
-            sum += limit.excess(simd).min(margin).max(0.0);
+        for (end, limit) in self.limits.iter().enumerate() {
+            sum += limit.excess(simd).min(self.margin(simd, end)).max(0.0);
         }
         sum.reduce_sum()
     }
@@ -86,9 +102,9 @@ impl<'a> Flows<'a> {
     /// Its margins, at its limits' multipliers.
     #[inline(always)]
     pub fn rent<S: Simd>(&self, simd: S) -> f64 {
-        let margin = self.branches.half_rating.load(simd) - self.most.load(simd);
         let [first, second] = &self.limits;
-        (margin * (first.dual(simd) + second.dual(simd))).reduce_sum()
+        (self.margin(simd, 0) * first.dual(simd) + self.margin(simd, 1) * second.dual(simd))
+            .reduce_sum()
     }
 
     pub fn clear_tolls(&mut self) {
@@ -136,7 +152,7 @@ impl<'a> Flows<'a> {
             self.across[end].store(across);
             self.power[end].store(power);
             self.reciprocals[end].store(square.sqrt().recip());
-            let loading = power.norm_sqr() * branches.per_rating.load(simd);
+            let loading = self.shifted(simd, end).norm_sqr() * branches.per_rating.load(simd);
             self.limits[end]
                 .value
                 .store(loading.mul_sub(0.5, self.most.load(simd)));
@@ -340,7 +356,7 @@ impl<'a> Flows<'a> {
 
     #[inline(always)]
     fn loading<S: Simd>(&self, simd: S, end: usize) -> C64<S> {
-        self.power[end].load(simd) * self.branches.per_rating.load(simd)
+        self.shifted(simd, end) * self.branches.per_rating.load(simd)
     }
 }
 

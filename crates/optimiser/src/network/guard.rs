@@ -17,7 +17,7 @@ use crate::barrier::{Aim, Step, Tally};
 use crate::lanes::*;
 use crate::limit::Soft;
 use crate::outage::{Pair, apply};
-use crate::secure::{Guard, Source};
+use crate::secure::{Guard, Key, Source};
 use crate::transmission::Owner;
 
 /// A new limit starts at least this far from being met, in MW.
@@ -405,6 +405,16 @@ impl Guards {
         let duals = self.limits.iter().flat_map(|it| it.dual(simd).to_array());
         let each = self.rows.iter().zip(duals);
         each.map(|(row, dual)| row.margin * dual).sum()
+    }
+
+    pub fn transfer_prices<S: Simd>(&self, simd: S) -> Vec<(Key, f64)> {
+        let duals = self.limits.iter().flat_map(|it| it.dual(simd).to_array());
+        let each = self
+            .rows
+            .iter()
+            .zip(duals)
+            .filter(|it| it.0.is_of_transfer());
+        each.map(|(row, dual)| (row.key, dual)).collect()
     }
 
     /// The part of their excess that is within margins.

@@ -32,7 +32,7 @@ pub(crate) use tolls::{Taps, Tolled};
 
 use crate::barrier::{Aim, Step};
 use crate::lanes::LANES;
-use crate::{Rules, Transmission};
+use crate::{Bus, Outlook, Rules, Transmission};
 
 /// A solve has its own unit of money, in which the price that sets the penalties is this. Its floors,
 /// dampings and first barriers then mean the same, whatever unit the case and the areas use.
@@ -128,10 +128,14 @@ impl<'a> Model<'a> {
     }
 
     /// For each bus, the voltages that it and its areas can take.
-    fn voltage_ranges(&self) -> Vec<[f64; 2]> {
+    fn voltage_ranges(&self, outlook: &Outlook) -> Vec<[f64; 2]> {
         let buses = self.grid.buses.iter();
         let mut ranges: Vec<_> = buses.map(|bus| [bus.v_min, bus.v_max]).collect();
-        for site in &self.sites {
+        for site in self
+            .sites
+            .iter()
+            .filter(|it| !outlook.unsupplied.contains(&Bus(it.bus)))
+        {
             let [low, high] = ranges[site.bus];
             ranges[site.bus] = [low.max(site.supply_pu[0]), high.min(site.supply_pu[1])];
         }

@@ -11,6 +11,7 @@ use super::node::PER_PU;
 use super::{GridIterate, RAMP_WEIGHT, REFERENCE_PRICE, UNSERVED_WEIGHT, VOLTAGE_WEIGHT};
 use crate::lanes::*;
 use crate::limit::Soft;
+use crate::secure::Key;
 use crate::transmission::Owner;
 
 /// The lower bound holds for angles, in radians, and voltages, in per unit, this near the iterate's.
@@ -136,6 +137,12 @@ impl GridIterate<'_> {
             .iter()
             .map(|it| dispatch!(simd => it.rent(simd)));
         flows.chain(guards).sum()
+    }
+
+    /// The multiplier of each limit on a transfer.
+    pub fn transfer_prices(&self) -> Vec<(Key, f64)> {
+        let prices = |it: &Guards| dispatch!(simd => it.transfer_prices(simd));
+        self.guards.as_ref().map(prices).unwrap_or_default()
     }
 
     /// What the insecurity leaves out, since steps have yet to take in broken guards.

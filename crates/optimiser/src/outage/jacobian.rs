@@ -39,6 +39,8 @@ pub struct Equations {
     pub weights: Vec<f64>,
     /// For each branch.
     pub is_closed: Vec<bool>,
+    /// The places of closed branches that have only this share of their admittance.
+    pub fading: (Vec<usize>, f64),
 }
 
 /// One end of a branch.
@@ -90,11 +92,13 @@ impl Powers {
             .iter()
             .zip(&mut ends)
             .zip(&equations.is_closed);
-        for ((branch, ends), _) in all.filter(|it| *it.1) {
+        for (place, ((branch, ends), _)) in all.enumerate().filter(|it| *it.1.1) {
+            let (fading, left) = &equations.fading;
+            let share = if fading.contains(&place) { *left } else { 1.0 };
             for (side, end) in ends.iter_mut().enumerate() {
                 let (near, far) = (branch.buses[side], branch.buses[1 - side]);
-                end.across = branch.across[side] * voltages[near] * voltages[far].conj();
-                end.power = branch.own[side] * voltages[near].norm_sqr() + end.across;
+                end.across = share * branch.across[side] * voltages[near] * voltages[far].conj();
+                end.power = share * branch.own[side] * voltages[near].norm_sqr() + end.across;
                 drawn[near] += end.power;
                 stiffness[near] += end.across.l1_norm();
             }

@@ -130,6 +130,7 @@ impl<'a> Point<'a> {
             is_closed: topology.is_closed.clone(),
             is_held: holders.iter().map(|count| *count > 0).collect(),
             weights,
+            fading: Default::default(),
         };
         Self {
             grid,
@@ -206,15 +207,20 @@ impl<'a> Point<'a> {
         let (mut share, mut step) = (0.0, 1.0);
         for _ in 0..HALVINGS {
             step /= 2.0;
-            let mut trial = self.trial(contingency);
-            let buses = (0..self.voltages.len()).filter(|it| self.keeps(trial.outage, *it));
-            let less = buses.map(|bus| (bus, (1.0 - share - step) * self.powers.drawn[bus]));
-            trial.drawn.extend(less);
-            if newton::solve(self, &trial, |_| Complex::ZERO, 0.0).is_some() {
+            if self.outlasts(contingency, share + step) {
                 share += step;
             }
         }
         share
+    }
+
+    /// Whether a contingency leaves a power flow with every bus's power at this multiple.
+    pub fn outlasts(&self, contingency: usize, multiple: f64) -> bool {
+        let mut trial = self.trial(contingency);
+        let buses = (0..self.voltages.len()).filter(|it| self.keeps(trial.outage, *it));
+        let less = buses.map(|bus| (bus, (1.0 - multiple) * self.powers.drawn[bus]));
+        trial.drawn.extend(less);
+        newton::solve(self, &trial, |_| Complex::ZERO, 0.0).is_some()
     }
 
     /// With their rows.

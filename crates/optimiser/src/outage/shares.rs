@@ -7,7 +7,7 @@ use super::{Pair, Point, apply};
 
 impl Point<'_> {
     /// Gives for a bus what one more MW, and one more Mvar, adds to each end of each branch.
-    pub fn shares(&self) -> impl FnMut(usize) -> Vec<[Pair; 2]> {
+    pub fn shares(&self) -> impl Fn(usize) -> Vec<[Pair; 2]> + Sync {
         let (grid, equations) = (self.grid, &self.equations);
         let factor = Factor::new(grid, equations, &self.powers);
         move |bus| {

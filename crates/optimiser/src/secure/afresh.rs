@@ -1,9 +1,70 @@
 //! A limit on a transfer was found for an earlier forecast, and no check shows that it has become too low.
-//! So if one binds, the day is solved again without those that were carried.
+//! So if one binds, power flows show how much higher it could be, and its multiplier what that is worth. The bound gives that
+//! up. Unless it is slight on a large grid, the day is solved again without those that were carried.
 
-use super::carry::{decode, encode};
+use std::collections::BTreeMap;
+
+use super::carry::{BINDING, decode, encode};
+use super::guard::Key;
+use super::transfer::highest_multiple;
+use crate::day::{Candidate, Day};
+use crate::incumbent::SAVINGS_LEFT;
 use crate::least::{is_as_lawful, is_more_secure};
 use crate::{Ending, Haste, Hurry, Outcome, Rules, Transmission};
+
+/// A large grid isn't solved again to gain less than this share of its cost.
+const SLIGHT_GAIN: f64 = 1e-3;
+
+/// Takes an audited schedule, and its bound's [prices](crate::joint::Bound::transfer_prices). With nothing carried it is 0.
+pub fn worth_of_higher_limits(
+    day: &Day,
+    schedule: &Candidate,
+    prices: &[Vec<(Key, f64)>],
+    haste: Hurry,
+) -> f64 {
+    let (grid, rules) = (day.model.grid, day.model.rules);
+    if rules.carried.is_none() {
+        return 0.0;
+    }
+    if prices.is_empty() || !schedule.is_balanced {
+        return f64::INFINITY;
+    }
+    let periods = day.outlooks.iter().zip(&schedule.periods).zip(prices);
+    let periods = day.crew.map(
+        periods.filter(|it| !it.1.is_empty()),
+        |((outlook, dispatch), prices)| {
+            let watch = outlook.watch.as_ref().expect("it has guards");
+            watch.each(
+                (grid, rules),
+                outlook,
+                &dispatch.state,
+                |_, point, learnt| {
+                    let (mut multiples, mut worth) = (BTreeMap::new(), 0.0);
+                    for (key, price) in prices {
+                        let Some(guard) = learnt
+                            .fitted
+                            .get(key)
+                            .filter(|it| it.share(point) > BINDING)
+                        else {
+                            continue;
+                        };
+                        let multiple = *multiples.entry(key.0).or_insert_with(|| {
+                            match haste() < Haste::Overdue {
+                                true => highest_multiple(point, key.0),
+                                false => f64::INFINITY,
+                            }
+                        });
+                        worth += price
+                            * guard.radius.unwrap_or(0.0)
+                            * (multiple * guard.share(point) - 1.0).max(0.0);
+                    }
+                    worth
+                },
+            )
+        },
+    );
+    periods.concat().iter().sum()
+}
 
 pub fn with_fresh_limits(
     grid: &Transmission,
@@ -19,8 +80,10 @@ pub fn with_fresh_limits(
     if !(legacy.forget_transfers() && decode(grid, rules, &first.security.carried).is_limited()) {
         return first;
     }
-    let (mut bound, mut is_optimal) = (first.cost_floor, false);
-    if haste() == Haste::None {
+    let (costs, worth) = (first.costs, first.worth_of_higher_limits);
+    let mut bound = first.cost_floor.max(costs.cost_lower_bound - worth);
+    let mut is_optimal = worth <= SAVINGS_LEFT[0] * (costs.cost_on_plan - costs.cost);
+    if haste() == Haste::None && !(grid.is_large() && worth <= SLIGHT_GAIN * costs.cost.abs()) {
         let fresh = solve(&Rules {
             // Where a limit is found depends on the other guards, so only a large grid keeps those.
             carried: grid
@@ -33,7 +96,10 @@ pub fn with_fresh_limits(
             if is_more_secure(&fresh, &first) || is_cheaper && !is_more_secure(&first, &fresh) {
                 return fresh;
             }
-            bound = fresh.costs.cost_lower_bound;
+            bound = fresh
+                .costs
+                .cost_lower_bound
+                .max(bound.min(fresh.costs.cost));
             is_optimal = fresh.ending == Ending::Optimal && !is_cheaper;
         }
     }

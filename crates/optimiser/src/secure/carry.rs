@@ -17,7 +17,7 @@ use crate::outage::Point;
 use crate::{Outlook, Role, Rules, Transmission};
 
 /// A limit on a transfer binds from this share of it.
-const BINDING: f64 = 0.98;
+pub const BINDING: f64 = 0.98;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Legacy {
@@ -123,6 +123,12 @@ pub fn decode(grid: &Transmission, rules: &Rules, bytes: &[u8]) -> Legacy {
         }
         _ => Legacy::default(),
     }
+}
+
+/// The names of the contingencies that the last cycle left unsecured.
+pub fn unsecured_before(grid: &Transmission, rules: &Rules) -> BTreeSet<String> {
+    let legacy = rules.carried.as_ref().map(|it| decode(grid, rules, &it.0));
+    legacy.unwrap_or_default().hindsight.unsecured
 }
 
 /// For when they turned out to be no help.

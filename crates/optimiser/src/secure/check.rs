@@ -6,6 +6,7 @@ use grid::Complex;
 
 use super::guard::{Key, Subject};
 use super::reserve::Room;
+use crate::margin::Margins;
 use crate::outage::{Point, Sweep, TRIALS, Trial};
 use crate::{Haste, Hurry, Transmission};
 
@@ -78,7 +79,7 @@ pub fn check(
     point: &Point,
     sweep: &mut Sweep,
     contingencies: impl Iterator<Item = usize>,
-    asked: &[Key],
+    (asked, margins): (&[Key], &Margins),
     haste: Hurry,
 ) -> Checked {
     let mut all: Vec<_> = contingencies.map(|it| (it, point.trial(it))).collect();
@@ -95,10 +96,11 @@ pub fn check(
         ..Checked::default()
     };
     let most = if found.is_abridged { SECURE } else { LISTED };
-    let marks = shares.iter().zip(&ratings);
-    let marks: Vec<_> = marks
-        .map(|(share, mva)| (share.clamp(NOTED, most) * mva) as f32)
-        .collect();
+    let margins = margins.most_after_trips(point.grid);
+    let mark = |((share, mva), margin): ((&f64, &f64), f64)| {
+        (share.clamp(NOTED - margin / mva, most) * mva) as f32
+    };
+    let marks = Vec::from_iter(shares.iter().zip(&ratings).zip(margins).map(mark));
     let room = Room::new(point);
     for (contingencies, trials) in contingencies.chunks(TRIALS).zip(trials.chunks(TRIALS)) {
         if haste() >= Haste::Overdue {
@@ -149,7 +151,13 @@ impl Checked {
                 }
             };
             let (mut sweep, unsolved) = (Sweep::thorough(point), self.unsolved.iter().copied());
-            let found = check(point, &mut sweep, unsolved, &[], &in_time);
+            let found = check(
+                point,
+                &mut sweep,
+                unsolved,
+                (&[], &Margins::default()),
+                &in_time,
+            );
             (all.unsolved).retain(|it| found.unsolved.contains(it) || found.unchecked.contains(it));
             all.hits.extend(found.hits);
             all.responses.extend(found.responses);

@@ -3,7 +3,7 @@
 use grid::Complex;
 use serde::{Deserialize, Serialize};
 
-use crate::margin::{Margins, stretch, usable_mva};
+use crate::margin::{Margin, Margins};
 use crate::outage::{Pair, Point, apply};
 
 /// A limit on a transfer is rough, and often can't be kept, so it has this share of the penalty.
@@ -52,6 +52,18 @@ impl Fit {
             .map(|(source, shares)| apply(shares, source.at(point)));
         self.offset + terms.sum::<Complex>()
     }
+
+    /// What the areas' misses may add to the sum, given that for each branch.
+    pub fn margin(&self, of: impl Fn(usize) -> Margin) -> Margin {
+        let each = self
+            .terms
+            .iter()
+            .filter_map(|(source, shares)| match *source {
+                Source::End(place, end) => Some(of(place).at_end(end).through(shares)),
+                _ => None,
+            });
+        each.sum()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -95,7 +107,7 @@ pub struct Guard {
     pub fit: Fit,
     /// The most that the sum's size may be. With none, its real part may not be positive.
     pub radius: Option<f64>,
-    /// What was taken off that for the areas' tolerances.
+    /// How much nearer to its limit the room for the areas' misses puts it.
     pub margin: f64,
     /// Its share of the penalty for insecurity.
     pub weight: f64,
@@ -122,22 +134,25 @@ impl Guard {
         }
     }
 
-    /// The same, with room for what the areas' tolerances may add to the flows in its sum.
-    pub fn within(&self, margins: &Margins) -> Self {
-        let each = self.fit.terms.iter().map(|(source, shares)| match source {
-            Source::End(place, _) => stretch(*shares) * margins.of(*place),
-            _ => 0.0,
-        });
-        let radius = self.radius.map(|mva| usable_mva(mva, each.sum()));
-        Self {
-            radius,
-            margin: self.radius.zip(radius).map_or(0.0, |it| it.0 - it.1),
-            ..self.clone()
+    /// The same, with room for what the areas' misses may add to the flows in its sum.
+    pub fn within(&self, margins: &Margins, point: &Point) -> Self {
+        let mut within = self.clone();
+        if let Some(radius) = self.radius.filter(|_| margins.exist()) {
+            let margin = self.fit.margin(|place| margins.kept(place)).capped(radius);
+            let sum = self.fit.at(point);
+            within.radius = Some(radius - margin.spread);
+            within.fit.offset += margin.shift;
+            within.margin = margin.worst(sum) - sum.norm();
         }
+        within
     }
 
     pub fn is_for_one(&self) -> bool {
         self.key.0 != ANY
+    }
+
+    pub fn is_of_transfer(&self) -> bool {
+        matches!(self.key.1, Subject::Transfer(_))
     }
 
     pub fn comes_first(&self) -> bool {

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::check::{AIMED, Checked, Hit, Response, SECURE, check, rating};
+use super::check::{AIMED, Checked, Hit, Response, SECURE, check, loading, rating};
 use super::fit::fits;
 use super::guard::{Guard, Key, Side, Subject};
 use super::reserve::Room;
 use super::transfer::transfers;
 use super::watch::{Learnt, News};
+use crate::margin::Margins;
 use crate::outage::{Point, Sweep};
 use crate::{Haste, Hurry};
 
@@ -38,10 +39,17 @@ const SLIGHT_WEIGHT: f64 = MOST_GUARDED as f64 + 1.0;
 /// Those of these contingencies that are among the worst for some limit.
 pub fn suspects(
     point: &Point,
+    margins: &Margins,
     contingencies: impl Iterator<Item = usize>,
     haste: Hurry,
 ) -> BTreeSet<usize> {
-    let found = check(point, &mut Sweep::new(point), contingencies, &[], haste);
+    let found = check(
+        point,
+        &mut Sweep::new(point),
+        contingencies,
+        (&[], margins),
+        haste,
+    );
     let branches = found.hits.chunk_by(|a, b| a.place == b.place);
     let worst = branches.flat_map(|it| it.iter().take(FORESEEN));
     let responses = found.responses.iter().map(|it| it.contingency);
@@ -116,17 +124,19 @@ impl Lesson<'_> {
                     (truth - fitted, self.room.margin(fitted), matters, is_short)
                 }
                 (_, radius) => {
+                    let within = guard.within(&self.learnt.margins, self.point).margin;
                     let (radius, [truth, fitted]) =
                         (radius.unwrap_or(0.0), [truth, fitted].map(|it| it.norm()));
                     let drift =
                         DRIFT[0] * radius + DRIFT[1] * (fitted.min(truth) - radius).max(0.0);
                     let secure = SECURE / AIMED * radius;
-                    let is_broken = truth > secure && fitted <= radius + drift;
+                    let breaks =
+                        |margin| truth + margin > secure && fitted + margin <= radius + drift;
                     (
                         truth - fitted,
                         drift,
-                        fitted.max(truth) > radius - drift,
-                        is_broken,
+                        fitted.max(truth) + within > radius - drift,
+                        breaks(0.0) || breaks(within),
                     )
                 }
             };
@@ -191,10 +201,12 @@ impl Lesson<'_> {
                 [0, 1].map(|end| Subject::Flow(place, end)),
                 rating(self.point.grid, place),
             );
-            let worst = hits.iter().map(|it| {
+            let mut worst = Vec::from_iter(hits.iter().map(|it| (it, self.share_with_misses(it))));
+            worst.sort_by(|a, b| b.1.total_cmp(&a.1));
+            let worst = worst.into_iter().map(|(it, with_misses)| {
                 let share = f64::from(it.share);
                 let excess = (share > SECURE).then_some((share - AIMED) * mva);
-                (it.contingency as usize, it.share > GUARDED, excess)
+                (it.contingency as usize, with_misses > GUARDED, excess)
             });
             self.guard(
                 &subjects,
@@ -202,6 +214,19 @@ impl Lesson<'_> {
                 worst,
             );
         }
+    }
+
+    /// An estimate, before there is a fit: a branch takes the same part of what trips as of its misses.
+    fn share_with_misses(&self, hit: &Hit) -> f32 {
+        let (point, margins, place) = (self.point, &self.learnt.margins, hit.place as usize);
+        let mva = rating(point.grid, place);
+        let rise = (f64::from(hit.share) * mva - loading(point.flow(place))).max(0.0);
+        let tripped = point.topology.outages[hit.contingency as usize]
+            .branches
+            .iter();
+        let part =
+            |&it: &usize| (rise / loading(point.flow(it))).min(1.0) * margins.needed(it).size();
+        hit.share + ((margins.needed(place).size() + tripped.map(part).sum::<f64>()) / mva) as f32
     }
 
     fn guard_reserve(&mut self, found: &Checked, side: Side) {
@@ -273,7 +298,7 @@ impl Lesson<'_> {
         }
     }
 
-    fn finish(self, sweep: &mut Sweep, haste: Hurry) -> News {
+    fn finish(mut self, sweep: &mut Sweep, haste: Hurry) -> News {
         for (key, fit) in fits(self.point, sweep, &self.wanted, haste) {
             let radius = match key.1 {
                 Subject::Flow(place, _) => Some(AIMED * rating(self.point.grid, place)),
@@ -289,8 +314,17 @@ impl Lesson<'_> {
                 least_share: if was_secure { 0.0 } else { f64::INFINITY },
                 ..Guard::new(key, Default::default(), radius)
             };
+            let is_new = !self.learnt.fitted.contains_key(&key);
             let guard = self.learnt.fitted.entry(key).or_insert_with(new);
             guard.fit = fit;
+            // Only its fit shows that a flow which keeps its rating lacks room.
+            let within = guard.within(&self.learnt.margins, self.point);
+            if is_new
+                && guard.share(self.point) <= SECURE / AIMED
+                && within.share(self.point) > SECURE
+            {
+                self.news.surprise += within.excess(within.fit.at(self.point));
+            }
             if self.slight.contains(&key) {
                 guard.weight = SLIGHT_WEIGHT;
             }

@@ -24,11 +24,11 @@ mod unguarded;
 mod watch;
 
 pub use abandon::Losses;
-pub use afresh::with_fresh_limits;
-pub use carry::forget_concessions;
-pub use check::{Checked, SECURE};
+pub use afresh::{with_fresh_limits, worth_of_higher_limits};
+pub use carry::{forget_concessions, unsecured_before};
+pub use check::{Checked, SECURE, rating};
 pub use concede::concede;
-pub use guard::{Guard, Source};
+pub use guard::{Guard, Key, Source};
 pub use mend::{mend, mend_apart};
 pub use rank::in_order_of_rank;
 pub use reactive::{Harm, ReactiveBreach, reactive_study};

@@ -145,9 +145,10 @@ fn scout(day: &Day, periods: &mut [Bold], round: usize, haste: Hurry) {
                 (model.grid, model.rules),
                 bold.outlook,
                 &bold.period.state(),
-                |_, point, _| {
+                |_, point, learnt| {
                     suspects(
                         point,
+                        &learnt.margins,
                         point.topology.studied.iter().copied().filter(is_own),
                         haste,
                     )

@@ -11,6 +11,8 @@ const SHORT_OF_COLLAPSE: f64 = 0.97;
 /// Higher voltages are sought if they carry this much more, by counting each Mvar lost as so many MVA.
 const LEAST_RISE: f64 = 1.01;
 const LOSS_WEIGHT: f64 = 0.1;
+/// The multiples of every power at which a collapse is looked for.
+const MULTIPLES: [f64; 6] = [1.0, 1.04, 1.1, 1.25, 1.5, 2.0];
 
 /// For a contingency with no power flow, guards that hold its causes to the most that leaves one.
 pub fn transfers(
@@ -45,6 +47,14 @@ pub fn transfers(
         Guard::new((contingency, Subject::Transfer(cause)), fit, Some(radius))
     };
     causes.into_iter().map(guard).collect()
+}
+
+/// The most that a limit which was found afresh here could be, as a multiple of what trips. It is infinite if no collapse is near.
+pub fn highest_multiple(point: &Point, contingency: usize) -> f64 {
+    let collapse = MULTIPLES
+        .into_iter()
+        .find(|it| !point.outlasts(contingency, *it));
+    SHORT_OF_COLLAPSE * collapse.unwrap_or(f64::INFINITY) * voltage_room(point).powi(2)
 }
 
 /// The factor by which all of the island's voltages could rise. What it can carry goes with their square.

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use grid::Complex;
+
 use super::check::{Checked, SECURE, check};
 use super::guard::{Guard, Key, Side, Subject};
 use super::lesson::learn;
 use super::reserve::{NEED_SHARE, Room};
-use crate::margin::Margins;
+use crate::margin::{Margin, Margins};
 use crate::network::Model;
 use crate::outage::{Point, Sweep, Topology};
 use crate::{GridState, Hurry, Outlook, Rules, Transmission};
@@ -35,7 +37,7 @@ pub(super) struct Learnt {
     pub deferred: Option<BTreeMap<Key, Guard>>,
     /// In order of their keys.
     pub guards: Arc<[Guard]>,
-    margins: Margins,
+    pub margins: Margins,
 }
 
 impl Learnt {
@@ -58,7 +60,7 @@ impl Learnt {
             fitted
                 .clone()
                 .filter(|it| !is_need(it))
-                .map(|it| it.within(&self.margins)),
+                .map(|it| it.within(&self.margins, point)),
         );
         for side in [Side::Up, Side::Down] {
             let needs = fitted.clone().filter(|it| it.key.1 == Subject::Need(side));
@@ -120,6 +122,30 @@ impl Watch {
             .iter()
             .flat_map(|it| it.fitted.keys().map(|key| key.0))
             .collect()
+    }
+
+    /// For each guard of a flow: its contingency, its branch's place, that flow, and what the areas' misses may add.
+    pub fn guarded_flows(
+        &self,
+        model: &Model,
+        outlook: &Outlook,
+        state: &GridState,
+    ) -> Vec<(usize, usize, Complex, Margin)> {
+        let islands = self.each(
+            (model.grid, model.rules),
+            outlook,
+            state,
+            |_, point, learnt| {
+                Vec::from_iter(learnt.fitted.values().filter_map(|it| match it.key {
+                    (contingency, Subject::Flow(place, _)) => {
+                        let margin = it.fit.margin(|place| learnt.margins.needed(place));
+                        Some((contingency, place, it.fit.at(point), margin))
+                    }
+                    _ => None,
+                }))
+            },
+        );
+        islands.concat()
     }
 
     /// In order of their keys.
@@ -193,7 +219,13 @@ impl Learnt {
             all.extend(others.iter().filter(|it| studied.binary_search(it).is_ok()));
             all = &all - &self.hopeless(point);
         }
-        let mut found = check(point, &mut sweep, all.into_iter(), &keys, haste);
+        let mut found = check(
+            point,
+            &mut sweep,
+            all.into_iter(),
+            (&keys, &self.margins),
+            haste,
+        );
         let mut news = learn(self, point, &mut sweep, &found, haste);
         found.responses = found
             .responses

@@ -67,7 +67,14 @@ impl Transmission {
     }
 
     /// `file` names the case in messages.
-    pub fn new(file: &str, case: Case) -> grid::Result<Self> {
+    /// A branch with no `rateA` takes its lesser emergency rating for one.
+    pub fn new(file: &str, mut case: Case) -> grid::Result<Self> {
+        for branch in case.branches.iter_mut().filter(|it| it.rate_mva == 0.0) {
+            branch.rate_mva = branch
+                .least_emergency_mva()
+                .filter(|it| it.is_finite())
+                .unwrap_or(0.0);
+        }
         let is_on = |bus: usize| case.buses[bus].kind != BusKind::Isolated;
         let in_service = || {
             let rows = case.branches.iter().enumerate();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use grid::matpower::Case;
 
+use super::Bus;
 use super::supply::{Way, range};
 use crate::margin::Margins;
 use crate::secure::Watch;
@@ -22,6 +23,8 @@ pub struct Outlook {
     pub branches_out: Vec<usize>,
     pub generators_out: Vec<usize>,
     pub dc_lines_out: Vec<usize>,
+    /// The buses that keep only their own voltage limits, since their areas' supplies can't be kept.
+    pub unsupplied: Vec<Bus>,
 }
 
 impl Outlook {
@@ -33,6 +36,7 @@ impl Outlook {
             branches_out: Vec::new(),
             generators_out: Vec::new(),
             dc_lines_out: Vec::new(),
+            unsupplied: Vec::new(),
         }
     }
 

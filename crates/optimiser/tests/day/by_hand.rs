@@ -205,6 +205,7 @@ fn with_every_area_on_fallback_only_the_generators_move() {
         bus: grid.bus(3).unwrap(),
         supply_pu: None,
         offer: Offer::Fixed(&held),
+        miss: Default::default(),
     };
     let outcome = optimise(&grid, &fleet.outlooks, &[area], 1, &|| Haste::None);
     assert_eq!(

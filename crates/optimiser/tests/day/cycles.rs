@@ -99,3 +99,11 @@ fn after_outages_have_come_and_gone_a_cycle_ends_as_a_cold_solve_does() {
         is_as_good(&warm, &weak().solve())
     });
 }
+
+#[test]
+fn a_limit_that_is_still_needed_leaves_a_close_bound_with_no_second_solve() {
+    let cold = weak_lines().solve();
+    let hurried = after(&weak_lines(), weak_lines()).solve_with(1, &|| Haste::Some);
+    let share = hurried.costs.cost_lower_bound / cold.costs.cost;
+    assert!((0.95..=1.0).contains(&share), "{hurried}\n{cold}");
+}

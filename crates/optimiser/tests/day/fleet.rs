@@ -121,6 +121,7 @@ impl Fleet {
         let area = |(index, member): (usize, &Member)| Area {
             bus: grid.bus(self.case.buses[member.bus].id).unwrap(),
             supply_pu: member.supply_pu,
+            miss: member.summary.periods[0].miss.unwrap_or_default(),
             offer: match self.is_held {
                 true => Offer::Fixed(&plans[index]),
                 false => Offer::Flexible {
@@ -177,6 +178,7 @@ pub fn summary<const ROW: usize>(
         outer: Facets::new(2),
         error_mva: 0.0,
         tolerance_mva: None,
+        miss: None,
     };
     Summary {
         format: JsonFormat,

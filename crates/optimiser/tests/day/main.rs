@@ -11,6 +11,7 @@ mod haste;
 mod hopeless;
 mod large;
 mod margins;
+mod misses;
 mod monolithic;
 mod ramps;
 mod roles;

@@ -57,6 +57,7 @@ pub fn polygons(area: &str, start: Timestamp, periods: usize, sides: usize) -> V
             outer: Facets::new(2),
             error_mva: 0.0,
             tolerance_mva: None,
+            miss: None,
         }
     };
     let summary = Summary {

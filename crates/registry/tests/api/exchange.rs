@@ -154,6 +154,7 @@ pub fn submission(area: &str, version: u64) -> Submission {
         outer: Facets::new(2),
         error_mva: f64::from(index),
         tolerance_mva: None,
+        miss: None,
     };
     let summary = Summary {
         format: JsonFormat,

@@ -56,6 +56,8 @@ pub fn amended(
     };
     let findings = Findings {
         binding: found.binding.clone(),
+        shortages: found.shortages.clone(),
+        unheeded: found.unheeded.clone(),
         stored_energy_spent: found.stored_energy_spent,
         security: security.studied(),
         ..Findings::new(ending, found.penalty, &violations)

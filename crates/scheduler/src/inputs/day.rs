@@ -1,5 +1,6 @@
 //! What the inputs say of one cycle's periods.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use grid::PERIOD;
@@ -9,7 +10,7 @@ use optimiser::{Outlook, Ramp, Role, Rules};
 
 use super::Inputs;
 use super::profiles::LOAD;
-use super::units::{Unit, output_range};
+use super::units::{output_range, stated_ramp_mw};
 use crate::earlier::Earlier;
 
 impl Inputs {
@@ -42,6 +43,7 @@ impl Inputs {
                 branches_out: out(Part::Branches),
                 generators_out: out(Part::Generators),
                 dc_lines_out: out(Part::DcLines),
+                unsupplied: Vec::new(),
             }
         };
         Ok((0..periods).map(outlook).collect())
@@ -58,36 +60,52 @@ impl Inputs {
         {
             metered[reading.named.row] = Some((reading.time, reading.p_mw));
         }
-        let ramp = |unit: &Unit| {
-            let row = unit.named.row;
+        let ramp = |(row, mw): (usize, f64)| {
             let published = earlier.outputs_mw.get(row).copied().flatten();
-            Some(Ramp {
+            Ramp {
                 generator: row,
-                mw: unit.ramp_mw?,
-                before_mw: self.standing_mw(unit, start, metered[row], published),
-            })
+                mw,
+                before_mw: self.standing_mw(row, start, metered[row], published),
+            }
         };
         let mut responses = vec![0.0; generators.len()];
         for unit in &self.units {
             responses[unit.named.row] = unit.response;
         }
         Rules {
-            ramps: self.units.iter().filter_map(ramp).collect(),
+            ramps: self.ramps_mw().map(ramp).collect(),
             responses,
             contingencies: self.contingencies.all.clone(),
             carried: earlier.carried.clone(),
         }
     }
 
+    /// By generator's row: those of `units.csv`, and for the others those of the case.
+    fn ramps_mw(&self) -> impl Iterator<Item = (usize, f64)> {
+        let listed = self
+            .units
+            .iter()
+            .filter_map(|it| Some((it.named.row, it.ramp_mw?)));
+        let rows = BTreeSet::from_iter(listed.clone().map(|it| it.0));
+        let others = self
+            .grid
+            .case()
+            .generators
+            .iter()
+            .enumerate()
+            .filter(move |it| !rows.contains(&it.0));
+        listed.chain(others.filter_map(|(row, it)| Some((row, stated_ramp_mw(it)?))))
+    }
+
     /// Where a unit's ramp into the cycle starts, by the latest that is known of it.
     fn standing_mw(
         &self,
-        unit: &Unit,
+        row: usize,
         start: Timestamp,
         metered: Option<(Timestamp, f64)>,
         published: Option<f64>,
     ) -> Option<f64> {
-        let (row, before) = (unit.named.row, start - PERIOD);
+        let before = start - PERIOD;
         let generator = &self.grid.case().generators[row];
         let resting = Role::resting_mw(generator);
         let is_out = |span: Range<Timestamp>| {
@@ -101,8 +119,9 @@ impl Inputs {
             return Some(if is_on_that_way { resting } else { mw });
         }
         // Only one that was out is published under its least, and that outage may be unlisted by now.
-        let shares = unit.profiles.each_ref().map(|name| {
-            let at = |time| Some(self.series(name.as_ref()?, time, 1).ok()??[0]);
+        let unit = self.units.iter().find(|it| it.named.row == row);
+        let shares = [0, 1].map(|end| {
+            let at = |time| Some(self.series(unit?.profiles[end].as_ref()?, time, 1).ok()??[0]);
             at(before).or_else(|| at(start))
         });
         let was_off = published == Some(0.0) && output_range(generator, shares)[0] > 0.0;
@@ -121,7 +140,7 @@ impl Inputs {
     }
 
     pub(crate) fn has_ramps(&self) -> bool {
-        self.units.iter().any(|it| it.ramp_mw.is_some())
+        self.ramps_mw().next().is_some()
     }
 
     pub(super) fn series(

@@ -7,7 +7,7 @@ use grid::matpower::Part;
 use grid::{PERIOD, Renumbering};
 use jiff::Timestamp;
 
-use super::{CASE, Inputs, METER, UNITS};
+use super::{CASE, Inputs, METER};
 use crate::Earlier;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -141,7 +141,7 @@ impl Inputs {
         let mut ramps = self.rules(start, &Earlier::default()).ramps.into_iter();
         match ramps.find(|it| it.before_mw.is_none() && origins[it.generator] == Origin::Unknown) {
             Some(ramp) => Err(format!(
-                "{CASE}: generator {} has a ramp in {UNITS}, and nothing shows which of the last case's it is: \
+                "{CASE}: generator {} has a ramp, and nothing shows which of the last case's it is: \
                  give its output in {METER}, dated in the period before {start}",
                 ramp.generator + 1
             )),

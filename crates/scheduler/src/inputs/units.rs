@@ -70,6 +70,22 @@ pub fn output_range(generator: &Generator, shares: [Option<f64>; 2]) -> [f64; 2]
     [least.unwrap_or(generator.p_min).min(most), most]
 }
 
+/// The most change in a period that keeps each ramp which the case states, if that can bind.
+pub fn stated_ramp_mw(generator: &Generator) -> Option<f64> {
+    let [agc, in_ten, in_thirty, _] = generator.ramps;
+    // Some cases, such as RTS-GMLC, repeat the MW a minute in every column.
+    let minutes = match agc == in_ten && agc == in_thirty {
+        true => [1.0; 3],
+        false => [1.0, 10.0, 30.0],
+    };
+    let rates = [agc, in_ten, in_thirty].into_iter().zip(minutes);
+    let rate = rates
+        .filter_map(|(mw, minutes)| Some(mw? / minutes))
+        .reduce(f64::min)?;
+    Some(rate * PERIOD.as_mins() as f64)
+        .filter(|mw| *mw < generator.p_max - generator.p_min.min(0.0))
+}
+
 pub fn parse(
     bytes: &[u8],
     case: &Case,

@@ -1,15 +1,18 @@
 //! How two schedules for the same gate differ, in words.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use grid::PERIOD_HOURS;
 use optimiser::Outcome;
 use summary::{Findings, Part, Schedule};
 
-use crate::Inputs;
+use crate::congestion::{all_binding, all_congested};
+use crate::{Earlier, Inputs};
 
 /// How many generators and areas are named.
 const MOVERS_SHOWN: usize = 10;
+const LIMITS_SHOWN: usize = 25;
 /// Less than this in every period is no move, in MW.
 const ROUNDING_MW: f64 = 0.01;
 
@@ -66,7 +69,7 @@ pub fn describe(sides: [Side; 2]) -> String {
                 .map(|it| format!("  ALARM: it {it}\n")),
         );
     }
-    text += &limits(schedules, findings);
+    text += &limits(sides);
     text += &movers("Generators", generators(sides));
     let exchange = |it: &Part| it.setpoints.iter().map(|it| it[0]).collect();
     let areas = schedules[0].parts().iter().zip(schedules[1].parts());
@@ -78,22 +81,45 @@ pub fn describe(sides: [Side; 2]) -> String {
     )
 }
 
-fn limits(schedules: [&Schedule; 2], findings: [&Findings; 2]) -> String {
-    let mut periods = BTreeMap::new();
-    for side in 0..2 {
-        let branches = schedules[side].header().congested.iter();
-        let branches = branches.map(|it| (format!("branch {}", it.branch), it.periods));
-        for (name, count) in branches.chain(
-            findings[side]
-                .binding
-                .iter()
-                .map(|it| (it.to_string(), it.periods)),
-        ) {
-            periods.entry(name).or_insert(["-"; 2].map(String::from))[side] = count.to_string();
+/// It compares every limit, since a schedule names only a few. It shows those that changed most, and then the tightest.
+fn limits(sides: [Side; 2]) -> String {
+    let mut periods = BTreeMap::<_, [u32; 2]>::new();
+    for (side, (inputs, (schedule, outcome))) in sides.into_iter().enumerate() {
+        let (case, ramps) = (
+            inputs.grid.case(),
+            inputs
+                .rules(schedule.header().start, &Earlier::default())
+                .ramps,
+        );
+        let branches = all_congested(case, &outcome.periods).into_iter().map(|it| {
+            let what = if it.rating_mva > 0.0 { "" } else { "'s angle" };
+            (format!("branch {}{what}", it.branch), it.periods)
+        });
+        let others = all_binding(case, &ramps, &outcome.periods).into_iter();
+        for (name, count) in branches.chain(others.map(|it| (it.to_string(), it.periods))) {
+            periods.entry(name).or_default()[side] = count;
         }
     }
-    let rows = periods.into_iter().map(|(name, cells)| row(&name, cells));
-    heading("Tightest limits: periods", ["before", "after"]) + &String::from_iter(rows)
+    let mut all = Vec::from_iter(periods);
+    all.sort_by_key(|(_, [before, after])| Reverse((before.abs_diff(*after), *after)));
+    let cell = |count: u32| {
+        if count > 0 {
+            count.to_string()
+        } else {
+            "-".into()
+        }
+    };
+    let rows = all
+        .iter()
+        .take(LIMITS_SHOWN)
+        .map(|(name, counts)| row(name, counts.map(cell)));
+    let more = (all.len() > LIMITS_SHOWN).then(|| {
+        format!(
+            "and {} more, which changed no more than these\n",
+            all.len() - LIMITS_SHOWN
+        )
+    });
+    heading("Tightest limits: periods", ["before", "after"]) + &String::from_iter(rows.chain(more))
 }
 
 /// Each one's P before and after, by its row after. One that either case lacks gives nothing there.
@@ -161,4 +187,41 @@ fn row<const N: usize>(name: &str, cells: [impl AsRef<str>; N]) -> String {
         "{name:30}{}\n",
         cells.map(|it| format!(" {:>13}", it.as_ref())).concat()
     )
+}
+
+#[test]
+fn a_limit_that_bound_all_along_is_not_shown_as_new() {
+    // Eleven cheap plants each fill their own line, which is one more than a schedule names.
+    let each = |row: &dyn Fn(u32) -> String| String::from_iter((2..13).map(row));
+    let case = format!(
+        "mpc.baseMVA = 100;
+        mpc.bus = [1 3 900 0 0 0 1 1 0 220 1 1.1 0.9; {}];
+        mpc.gen = [1 0 0 500 -500 1 100 1 2000 0; {}];
+        mpc.branch = [{}];
+        mpc.gencost = [2 0 0 2 90 0; {}];",
+        each(&|it| format!("{it} 2 0 0 0 0 1 1 0 220 1 1.1 0.9;")),
+        each(&|it| format!("{it} 0 0 50 -50 1 100 1 200 0;")),
+        each(&|it| format!("{it} 1 0.001 0.01 0 50 0 0 0 0 1;")),
+        each(&|_| "2 0 0 2 10 0;".into()),
+    );
+    let sides = ["", "generator,2,,"].map(|outage| {
+        let outages = format!("element,row,from,until\n{outage}");
+        crate::plan::tests::with_no_areas(
+            &[("transmission.m", &case), ("outages.csv", &outages)],
+            1,
+        )
+    });
+    let table = limits(sides.each_ref().map(|it| (&it.0, &it.1)));
+    let branches = table.lines().filter(|it| it.starts_with("branch"));
+    let changed = Vec::from_iter(
+        branches
+            .clone()
+            .filter(|it| it.contains('-'))
+            .map(str::split_whitespace)
+            .map(Vec::from_iter),
+    );
+    assert_eq!(
+        (branches.count(), changed),
+        (11, vec![vec!["branch", "1", "1", "-"]])
+    );
 }

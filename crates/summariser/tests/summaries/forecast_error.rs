@@ -244,3 +244,38 @@ fn a_small_branch_leaves_no_room_for_the_losses_beside_it() {
     let (summary, evidence) = full(&day).unwrap().into_parts();
     check_by(Method::VerifierOnly, &day, summary, evidence, &|_| ()).unwrap();
 }
+
+#[test]
+fn a_summary_says_how_far_the_stated_errors_move_the_exchange() {
+    let devices = ["roofs,4,solar,2,0.4,,,,,sun,", CHARGER];
+    let certified = full(&feeder::day(&devices)).unwrap();
+    assert_eq!(certified.summary().periods[8].miss, None);
+
+    let day = feeder::day_of(&stating("{ load = 0.05, solar = 0.2 }", &devices));
+    let miss = full(&day).unwrap().summary().periods[8].miss.unwrap();
+    let noon = day.period(8);
+    let exchange = |load: f64, sun: f64| {
+        let (mut period, mut outputs) = (noon.clone(), noon.plan.clone());
+        period.fixed.iter_mut().for_each(|it| *it *= load);
+        outputs[0] *= sun;
+        day.solve(&period, &outputs, day.band[0]).unwrap().0 * day.network.base_mva
+    };
+    let (under, over) = (
+        exchange(1.0, 1.0) - exchange(0.95, 1.0),
+        exchange(1.05, 0.8) - exchange(1.0, 1.0),
+    );
+    assert!(
+        under.re <= miss.p_mw[0] && under.im <= miss.q_mvar[0],
+        "{miss:?}"
+    );
+    assert!(
+        over.re <= miss.p_mw[1] && over.im <= miss.q_mvar[1],
+        "{miss:?}"
+    );
+    // The sun can only fall short.
+    assert!(
+        miss.p_mw[0] < 0.5 * over.re && miss.p_mw[1] < 1.5 * over.re,
+        "{miss:?}"
+    );
+    assert!((0.055..0.065).contains(&miss.of_loads_mva), "{miss:?}");
+}

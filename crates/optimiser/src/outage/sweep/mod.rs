@@ -152,7 +152,7 @@ impl<'a> Sweep<'a> {
         }
     }
 
-    /// For what is published. It tries by currents too, before it says that there is no power flow.
+    /// For what is published. It tries by currents and in stages too, before it says that there is no power flow.
     pub fn thorough(point: &'a Point<'a>) -> Self {
         Self {
             is_thorough: true,
@@ -194,7 +194,11 @@ impl<'a> Sweep<'a> {
             .as_ref()
             .map_or(self.is_thorough, |it| falls_under(&it.0, SHORTED))
         {
-            true => newton::solve_by_currents(self.point, trial),
+            true => newton::solve_by_currents(self.point, trial).or_else(|| {
+                // On a large grid, the trips that truly leave none would take longer than the solve.
+                (self.is_thorough && !self.point.grid.is_large())
+                    .then(|| newton::solve_gradually(self.point, trial))?
+            }),
             false => found,
         }
     }

@@ -1,0 +1,32 @@
+//! What a summary says of how far forecast error may move the exchange.
+
+use grid::Day;
+use summary::Miss;
+
+use super::ProvenTriangulation;
+
+/// Figures are multiples of this, in MVA, so that they pack into few bits.
+const STEP_MVA: f64 = 1.0 / 4096.0;
+
+/// `None` for an area that states no error.
+pub(super) fn miss(day: &Day, proven: &ProvenTriangulation) -> Option<Miss> {
+    let error = day.forecast_error;
+    if error == Default::default() {
+        return None;
+    }
+    let up = |mva: f64| (mva / STEP_MVA).ceil() * STEP_MVA;
+    let [p_mw, q_mvar] = proven.drifts.map(|ways| ways.map(up));
+    // A bus's loads and plants may cancel here. That errs on the safe side, since the rest counts in full.
+    let fixed: f64 = proven
+        .figures
+        .fixed
+        .iter()
+        .map(|it| it.norm_sqr().sqrt())
+        .sum();
+    let of_loads_mva = up(error.load * fixed * day.network.base_mva);
+    Some(Miss {
+        p_mw,
+        q_mvar,
+        of_loads_mva: p_mw.into_iter().chain(q_mvar).fold(of_loads_mva, f64::min),
+    })
+}

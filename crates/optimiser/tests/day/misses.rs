@@ -1,0 +1,142 @@
+//! Room on branches for the areas' stated errors. Margins have a tenth added.
+
+use flexgate_optimiser::Haste;
+use summary::Miss;
+
+use crate::by_hand::{pair, plant};
+use crate::fleet::{Fleet, Member, assert_near, rectangle, summary};
+use crate::secure::tripping;
+
+const LESS_SUN: Miss = Miss {
+    p_mw: [0.0, 10.0],
+    q_mvar: [0.0; 2],
+    of_loads_mva: 0.0,
+};
+
+fn of_loads(mva: f64) -> Miss {
+    Miss {
+        p_mw: [mva; 2],
+        q_mvar: [mva; 2],
+        of_loads_mva: mva,
+    }
+}
+
+/// A line of 80 MVA joins a cheap plant to a dear one, and to rigid areas that take 40 MW in all.
+fn behind_a_line(areas: usize, miss: Miss) -> Fleet {
+    let mut fleet = pair(80.0, &[1.0]);
+    fleet.case.generators.push(plant(1, 500.0, 40.0));
+    fleet.rules.responses = vec![1.0, 0.0];
+    let mw = 40.0 / areas as f64;
+    let set = rectangle([mw - 1e-4, mw + 1e-4], [-1e-4, 1e-4]);
+    let member = |_| {
+        let mut summary = summary(1, [mw, 0.0], &set, Vec::new());
+        summary.periods[0].miss = Some(miss);
+        Member {
+            summary,
+            ..pair(0.0, &[1.0]).members.remove(0)
+        }
+    };
+    fleet.members = (0..areas).map(member).collect();
+    fleet
+}
+
+fn loading_mva(fleet: &Fleet) -> f64 {
+    let outcome = fleet.solve();
+    assert!(
+        outcome.violations.is_none() && outcome.shortages.is_empty(),
+        "{outcome}"
+    );
+    outcome.periods[0].loading_mva(0)
+}
+
+#[test]
+fn a_full_line_keeps_room_for_less_sun_even_for_an_area_on_fallback_or_in_haste() {
+    let mut fleet = behind_a_line(1, LESS_SUN);
+    assert_near(loading_mva(&fleet), 69.0, 0.2);
+    let hasty = fleet.solve_with(2, &|| Haste::Some);
+    assert!(hasty.periods[0].loading_mva(0) < 69.2, "{hasty}");
+    fleet.is_held = true;
+    assert_near(loading_mva(&fleet), 69.0, 0.2);
+}
+
+#[test]
+fn a_line_that_exports_keeps_room_only_for_more_sun() {
+    for (p_mw, mva) in [([0.0, 10.0], 80.0), ([5.0, 10.0], 74.5)] {
+        let mut fleet = behind_a_line(1, Miss { p_mw, ..LESS_SUN });
+        fleet.case.buses[0].load = 200.0.into();
+        fleet.case.generators[1] = plant(1, 500.0, 10.0);
+        assert_near(loading_mva(&fleet), mva, 0.2);
+    }
+}
+
+#[test]
+fn the_weather_adds_in_full_and_many_areas_loads_do_not() {
+    let weather = Miss {
+        p_mw: [0.0, 0.5],
+        ..LESS_SUN
+    };
+    for (areas, miss, mva) in [
+        (36, weather, 18.0),
+        (4, of_loads(2.0), 8.0),
+        (36, of_loads(0.5), 9.0),
+    ] {
+        assert_near(
+            loading_mva(&behind_a_line(areas, miss)),
+            80.0 - 1.1 * mva,
+            0.2,
+        );
+    }
+}
+
+/// With a large miss, the flow after the trip is far under the rating, where nothing else would have it guarded.
+#[test]
+fn room_is_kept_after_a_trip() {
+    for (mw, most_mw) in [(10.0, 500.0), (40.0, 50.0)] {
+        let mut fleet = behind_a_line(
+            1,
+            Miss {
+                p_mw: [0.0, mw],
+                ..LESS_SUN
+            },
+        );
+        fleet.case.branches.extend_from_within(..);
+        fleet.case.buses[1].load = (most_mw - 40.0_f64).min(60.0).into();
+        fleet.rules.contingencies = vec![tripping(&[1], &[], &[])];
+        assert_near(2.0 * loading_mva(&fleet), 80.0 - 1.1 * mw, 0.3);
+    }
+}
+
+#[test]
+fn room_that_no_schedule_can_keep_is_named() {
+    for has_twin in [false, true] {
+        let mut fleet = behind_a_line(1, LESS_SUN);
+        fleet.case.generators[1].p_max = 25.0;
+        if has_twin {
+            fleet.case.branches.extend_from_within(..);
+            fleet.rules.contingencies = vec![tripping(&[1], &[], &[])];
+        }
+        let outcome = fleet.solve();
+        assert!(
+            outcome.violations.is_none() && outcome.penalty == 0.0,
+            "{outcome}"
+        );
+        let [shortage] = &outcome.shortages[..] else {
+            panic!("{:?}", outcome.shortages);
+        };
+        assert_eq!(
+            (shortage.branch, shortage.contingency.is_some()),
+            (1, has_twin)
+        );
+        assert_near(shortage.loading_mva, 75.0 + 11.0, 0.2);
+    }
+}
+
+#[test]
+fn the_bound_is_that_of_the_cheapest_schedule_with_room() {
+    let costs = behind_a_line(1, LESS_SUN).solve().costs;
+    let cheapest = (69.0 * 20.0 + 31.0 * 40.0) / 4.0;
+    assert!(
+        (0.999 * cheapest..cheapest + 0.01).contains(&costs.cost_lower_bound),
+        "{costs:?}"
+    );
+}

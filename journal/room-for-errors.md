@@ -1,0 +1,50 @@
+# Room for the areas' stated errors
+
+## The problem
+
+An area proves its own limits under its stated errors, but its exchange then misses the setpoint, and the schedule filled lines to their ratings ([the bug](bugs/stated-error-overloads-grid.md)).
+The manual said to put a margin in the ratings. Nobody could: areas state shares, and only the area knows how many MW those are in each period.
+
+## What a summary says
+
+The proof already bounds how far P and Q may fall and rise under the errors, losses included, for the limits on the exchange. That box is now published as `miss`, with the part of it that is the loads' error.
+It holds for the whole set, so an area whose plants are curtailed is still given room for their shortfall. A miss that depends on the setpoint would need a further column, and was not built.
+
+## How misses add up
+
+Only the last row was built, so the others' verdicts are arguments.
+
+| option | verdict |
+| --- | --- |
+| One radius for each area, as for tolerances | A line that exports sun would keep room for less sun, which only relieves it. It would curtail for nothing |
+| Everything in full | Hundreds of areas' loads are never all at one end of their ranges |
+| The root of the sum of squares | Two areas that both err by what they stated overload the line, and a front takes all of their sun at once |
+| **The weather in full and by direction. Loads by three times that root, or their sum if it is less** | It is the worst case up to nine areas. Beyond, Hoeffding's inequality gives a chance under 1.2% for any independent, unbiased errors |
+
+A branch's limit stays one disc, with its centre moved, so a step costs next to nothing more. A contingency now gets a guard when its loading and its margin together come near the rating, since a large margin binds far below the 85% at which guards began.
+
+An area on fallback, or with a summary of 0.5.0, has no `miss`. It gets the one figure that it declares with its meter readings, either way.
+
+## What it costs
+
+`flexgate generate --areas 380 --seed 1`, which states errors of 5% and 10%, through the `replay` example. The same summaries were solved with their misses and without, three times each by turns, on four very busy cores.
+They were made before fixed generation had room for a surplus.
+
+| | without | with room |
+| --- | --- | --- |
+| Cost | 15,081,921 | 16,252,042 |
+| Saved against the plans | 332,916 | 339,697 |
+| Savings proven | 99.98% | 99.96% |
+| Steps | 27 | 21 |
+| Seconds | 9.6, 7.8, 7.3 | 5.5, 7.9, 5.6 |
+
+So the areas save as much and the solve is no slower, but **the day costs 7.8% more,** which is over three times what the areas save. On `case2869_pegase__api`, with 760 small areas, ramps and N-1 over 12 periods, a warm cycle cost 0.19% more, in 23 steps against 21.
+
+Part of that price is looseness, and we don't know how much. In one small area at noon, loads' errors were 0.18 MVA, but the proof's box allowed 0.26 MW downwards and 0.47 Mvar either way. All beyond the loads' part counts as weather, in full, and the disc round that box
+is a third wider than its P alone. A tighter bound in the proof, or a limit that isn't a disc, would win some back.
+
+A day with a violation is solved with no margins too, and so is one with an unsecured contingency. That is now the rule for every fleet with errors, so from 500 buses it is skipped if the last cycle left the same contingencies unsecured.
+
+## Not covered
+
+Voltages, angles and generators' reserves get no room. Neither `check` nor the verifier proves a summary's `miss` again, though its digest covers it. Shares are those of the idle grid, plus a tenth.
