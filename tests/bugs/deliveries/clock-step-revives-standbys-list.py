@@ -39,12 +39,13 @@ def check():
     time.sleep(25)
     x.show("with the outage")
     if "--restamped" in sys.argv:
-        (x.folder("b") / "input/outages.csv").chmod(0o644)
+        next(x.folder("b").glob("input/kept/*_outages.csv")).chmod(0o644)
     x.fail("a")
     x.boot("b")
     x.read()
     x.wait_followed("b")
-    return x.judge("b", 0)
+    holds, line = x.judge("b", 0)
+    return holds and x.lacks("b", "outages.csv"), line
 
 
 main(check)

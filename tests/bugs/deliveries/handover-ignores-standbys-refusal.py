@@ -1,21 +1,21 @@
-"""The standby has refused a list, which was cut short on its way there. The active copy has only refused a late meter reading.
+"""The standby has refused a list, which was cut short on its way there. The active copy has only had a late meter reading.
 The operator runs `flexgate handover`.
 
-It may fail, but the outputs must stand. `--control` leaves out the late reading, and the handover is then rightly refused.
+It may fail, but the outputs must stand. `--control` leaves out the late reading.
 """
 
 import time
 
-from harness import CONTROL, iso, main
+from harness import CONTROL, iso, main, say
 from harness.formats import meter_text
 from harness.pair import running_on_two_batteries
 
 
 def check():
     x = running_on_two_batteries()
-    x.deliver("a", "switching.csv", "branch,closed\n")
+    x.deliver("a", "switching.csv", "branch,closed\n", 7)
     time.sleep(1)
-    x.deliver("b", "switching.csv", "branch,cl")
+    say("the standby answers", x.ack("b", x.deliver("b", "switching.csv", "branch,cl", 7)))
     if not CONTROL:
         x.deliver("a", "meter.csv", meter_text(iso(int(x.now()) - 60), 1.9, 0))
     time.sleep(3)

@@ -1,4 +1,4 @@
-"""Of two deliveries the later stands, and a copy says so if a file reached only the standby.
+"""Of two deliveries the later stands, even if it reached only the standby.
 
 The standby's `state` is wiped, as the manual allows. Before it starts again, an outage of battery y reaches its folder, and not the
 active copy's. 20 s later the active machine fails. With `--control` the `state` stays.

@@ -1,4 +1,4 @@
-"""Promises 8 and 9, while a live pair and both schedulers are upgraded from 0.4.0, one process at a time.
+"""Promises 8 and 9, while a live pair and both schedulers are upgraded from 0.5.0, one process at a time. No folder is emptied.
 
 Battery y is out, and the schedulers' folders have different lists, of which the second's is in force. With `--missed`, x goes out in y's place
 while the standby is down. With `--active-first` the copies go in the other order. With `--control` all run this release throughout.
@@ -21,7 +21,7 @@ class Aged(pair.Pair):
 
 
 def check():
-    processes.FLEXGATE = pair.FLEXGATE = FLEXGATE if CONTROL else last_release()
+    processes.FLEXGATE = pair.FLEXGATE = FLEXGATE if CONTROL else last_release("0.5")
     x, breaches = running_pair(Aged), set()
     head = 'folder = "input"\nstate = "state"\nthreads = 1\n[clock]\n'
     x.configure("scheduler-2", head, "scheduler:s2")

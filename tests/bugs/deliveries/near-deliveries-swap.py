@@ -23,7 +23,8 @@ def check():
     x.show("with y out")
     x.fail("a")
     x.wait_followed("b")
-    return next_period(x)
+    holds, line = next_period(x, may_hold=True)
+    return holds and x.lacks("b", "outages.csv"), line
 
 
 main(check)

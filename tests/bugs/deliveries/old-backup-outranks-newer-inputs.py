@@ -48,7 +48,7 @@ def check():
     say("b is in step, and holds", repr(x.held("b", "outages.csv")))
     x.fail("a")
     x.wait_followed("b")
-    return x.judge("b", LATER)
+    return x.serves("b", LATER)
 
 
 main(check)

@@ -13,11 +13,11 @@ from harness.cut_lists import Y_OUT, Z_OUT, move_in, next_period, running_pair
 
 def check():
     x = running_pair()
-    move_in(x, "a", Z_OUT)
+    first = move_in(x, "a", Z_OUT)
     time.sleep(1.5)
     prepared = time.time()
     time.sleep(1.5)
-    move_in(x, "b", Z_OUT)
+    move_in(x, "b", Z_OUT, revision=first)
     time.sleep(3)
     x.plant.out = {"y", "z"}
     move_in(x, "a", Y_OUT, None if CONTROL else prepared)

@@ -52,7 +52,7 @@ def check():
     read(first)
     time.sleep(5)
     if not until(lambda: x.has_summary("t"), 10):
-        return True, f"it holds: {x.status(first)['refused']}"
+        return False, f"it holds: {x.status(first)['refused']}"
     cycle = x.gate()
     verdict = records.Verdict.Name(x.expect("it", lambda: x.results("t").get(cycle)).verdict)
     now = x.expect("outputs", lambda: rows(x.state(first) / "outputs/now.csv"))[0]

@@ -1,4 +1,4 @@
-"""The last delivery stands, or a conflict is raised.
+"""The last delivery stands.
 
 Battery y was out, and came back. The stopped standby's folder is restored. Just then y goes out again, and the former list
 is moved in there alone, with its old date. Later the standby takes over. `--control` dates the list at its delivery.
@@ -34,7 +34,7 @@ def check():
     x.fail("a")
     x.wait_followed("b")
     x.read()
-    return x.judge("b", 0)
+    return x.serves("b", 0)
 
 
 main(check)

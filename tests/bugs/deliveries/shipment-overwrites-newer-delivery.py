@@ -1,4 +1,4 @@
-"""Any changed file is a delivery to a running copy, and two copies are as safe as one.
+"""Two copies are as safe as one.
 
 The standby's syncs take 1.5 s. A list reaches the active copy, which ships it, and whose machine then fails. While the standby syncs
 that list, the next is renamed into its folder, with battery y out. With `--control` that comes 5 s later.
@@ -29,11 +29,7 @@ def check():
     time.sleep(2)
     shims.slow_disk(x, "b", 0)
     x.wait_followed("b")
-    holds, line = next_period(x)
-    return (
-        holds,
-        f"{line}; kept in state/replaced: {(x.state('b') / 'replaced/outages.csv').exists()}",
-    )
+    return next_period(x)
 
 
 main(check)

@@ -1,8 +1,8 @@
-"""A branch that switching.csv held open is closed again, and the list is removed on both machines. A meter reading follows,
+"""A branch that switching.csv held open is closed again, and the list is emptied on both machines. A meter reading follows,
 and the active machine fails a second later.
 
 The successor must not have the list back. `--control` leaves out only the meter reading.
-`--two-lists` has no such narrow timing: outages.csv is removed with it, both copies refuse that, and the machine fails 20 s later.
+`--two-lists` has no such narrow timing: outages.csv is emptied with it, and the machine fails 20 s later.
 """
 
 import importlib
@@ -10,7 +10,7 @@ import sys
 import time
 
 from harness import CONTROL, main, say
-from harness.pair import BOTH, Pair
+from harness.pair import Pair
 from harness.plant import battery
 
 TWO = "--two-lists" in sys.argv
@@ -32,9 +32,8 @@ def check():
     time.sleep(2)
     x.show("at first")
     x.plant.load = {0: 2.5 + 0.6}
-    for name in BOTH:
-        for file in lists if TWO else ["switching.csv"]:
-            (x.folder(name) / "input" / file).unlink()
+    for file in lists if TWO else ["switching.csv"]:
+        x.deliver("area", file, lists[file].splitlines()[0] + "\n")
     time.sleep(0.3)
     if not CONTROL:
         x.read_meter()
@@ -47,7 +46,7 @@ def check():
     )
     x.fail("a")
     x.wait_followed("b")
-    return x.judge("b", 0)
+    return x.serves("b", 0)
 
 
 if __name__ == "__main__":

@@ -35,7 +35,7 @@ def check():
     say("b is in step, and holds", repr(x.held("b", "outages.csv")))
     x.fail("a")
     x.wait_followed("b")
-    return x.judge("b", 0)
+    return x.serves("b", 0)
 
 
 main(check)

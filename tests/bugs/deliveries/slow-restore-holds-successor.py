@@ -22,13 +22,14 @@ def restore_slowly():
     for old in [TOP / "backup", *sorted((TOP / "backup").rglob("*"))]:
         new = TOP / "b" / old.relative_to(TOP / "backup")
         new.mkdir() if old.is_dir() else shutil.copy(old, new)
-        if old.parent.name == "input" and not CONTROL:
+        if old.parent.name == "kept" and not CONTROL:
             time.sleep(0.05)
 
 
 def restore_quickly(stalls):
-    old = (TOP / "backup/t/input/outages.csv").rename(TOP / "outages.csv")
-    (folder := TOP / "b/t/input").mkdir(parents=True)
+    old = next(TOP.glob("backup/t/input/kept/*_outages.csv"))
+    old = old.rename(TOP / old.name)
+    (folder := TOP / "b/t/input/kept").mkdir(parents=True)
     if not stalls:
         shutil.copy(old, folder)
     shutil.copytree(TOP / "backup", TOP / "b", copy_function=shutil.copy, dirs_exist_ok=True)
@@ -84,8 +85,7 @@ def check():
     x.fail("a")
     x.wait_followed("b")
     x.read()
-    holds, line = x.judge("b", 0)
-    return holds and x.loading() < 1.001, line
+    return x.serves("b", 0)
 
 
 main(check)

@@ -1,6 +1,6 @@
 """A tie's switch reaches only the standby, which answers 200. Both machines are healthy throughout.
 
-The switch must reach the registry, or the area must say that the file reached only the standby, as docs/standby.md has it.
+The switch must reach the registry, and the next outputs must allow for it.
 `--control` sends it to both.
 """
 
@@ -31,8 +31,8 @@ def check():
     x.go_to(1, 1)
     alarms = sorted(set(x.view("t").status.alarms) - {"generous"})
     health = {it: x.health(it)[0] for it in BOTH}
-    holds, line = x.judge("a", 1, 2)
-    return holds or bool(alarms), (
+    holds, line = x.serves("a", 1, 2)
+    return holds and x.feeders()["t1"] == "t", (
         f"the registry's feeders are {x.feeders()}, and t feeds t1; its alarms: {alarms}; /health: {health};"
         f" the next schedule {verdict}; {line}"
     )

@@ -1,4 +1,4 @@
-"""The outage list is written in place on both machines. The standby's writer dies after the header. Half a second later
+"""The outage list is written in place on both machines. The standby's writer dies after the header, and leaves no marker. Half a second later
 a meter reading comes, as at any time. Then the active machine fails.
 
 A list that is edited in place may lose no row. `--control` leaves out only the meter reading.
@@ -20,9 +20,10 @@ def check():
     x.go_to(0, 1)
     x.read()
     x.show("at first")
-    (x.folder("a") / "input/outages.csv").write_text("id\ny\n")
+    (x.folder("a") / "input/outages@7.csv").write_text("id\ny\n")
+    (x.folder("a") / "input/outages@7.csv.ready").touch()
     time.sleep(1)
-    (x.folder("b") / "input/outages.csv").write_text("id\n")
+    (x.folder("b") / "input/outages@7.csv").write_text("id\n")
     time.sleep(0.6)
     if not CONTROL:
         x.read_meter()

@@ -8,7 +8,7 @@ The successor must not go back to the row from before both forecasts. `--control
 import sys
 import time
 
-from harness import CONTROL, iso, main, say
+from harness import CONTROL, iso, main
 from harness.pair import Pair
 from harness.plant import battery
 
@@ -20,11 +20,7 @@ def check():
 
     def forecast(first):
         lines = (f"{iso(x.at(n))},{x.load.get(n, 1.0)},0,0.5\n" for n in range(first, 130))
-        text = "time,factory,sun,half\n" + "".join(lines)
-        say(
-            f"from period {first}:",
-            {it: x.put(it, "profiles.csv", text, 10) for it in sorted(x.reached)},
-        )
+        x.put_all("profiles.csv", "time,factory,sun,half\n" + "".join(lines))
 
     x.read()
     x.pass_gate(0)
@@ -46,7 +42,7 @@ def check():
         x.show("after both forecasts")
         x.fail("a")
     x.wait_followed("b")
-    return x.judge("b", 0)
+    return x.serves("b", 0)
 
 
 main(check)

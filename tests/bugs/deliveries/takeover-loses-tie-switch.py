@@ -1,12 +1,12 @@
 """The active machine fails. In the seconds before the takeover, two sections are switched to this area, 3 s apart.
-Each switch is sent to the standby as it happens, and gets 200.
+Each switch is sent to the standby as it happens.
 
 The successor must pass both on, as a single copy does. `--control` sends the same two while the active copy still runs.
 """
 
 import time
 
-from harness import CONTROL, iso, main, say
+from harness import CONTROL, iso, main
 from harness.hand import enrol
 from harness.pair import Pair
 from harness.plant import battery
@@ -46,7 +46,7 @@ mpc.branch = [
     def switch(self, tie):
         self.plant.load = {n: self.plant.load.get(n, 1.0) + SECTION_MW[tie] for n in range(4)}
         text = f"time,tie,feeder\n{iso(round(self.now(), 3))},{tie},t\n"
-        say(tie, {it: self.put(it, "ties.csv", text, 10) for it in sorted(self.reached)})
+        self.put_all("ties.csv", text)
 
 
 def check():
@@ -72,9 +72,9 @@ def check():
     x.wait_for_summary(must=False)
     verdict = x.verdict(x.gate(1))
     x.go_to(1, 1)
-    holds, line = x.judge("b", 1, 2)
+    holds, line = x.serves("b", 1, 2)
     return (
-        holds,
+        holds and set(x.feeders().values()) == {"t"},
         f"the registry's feeders are {x.feeders()}, and t feeds both; the next schedule {verdict}; {line}",
     )
 

@@ -36,7 +36,8 @@ def check():
     x.reached = {"b"}
     forecast(3.5, first=1)
     x.wait_followed("b")
-    return x.judge("b", 0)
+    holds, line = x.judge("b", 0)
+    return holds and x.lacks("b", "profiles.csv"), line
 
 
 main(check)

@@ -10,6 +10,7 @@ import sys
 import time
 
 from harness import CONTROL, main, say
+from harness.documents import numbered
 from harness.one_area import SETTINGS
 from harness.pair import BOTH, Pair
 from harness.plant import battery
@@ -26,6 +27,7 @@ def deliver_unreadable(folder, name, text):
         draft.write_text(text)
         draft.chmod(0)
     draft.rename(folder / name)
+    (folder / f"{name}.ready").touch()
 
 
 def check():
@@ -37,7 +39,7 @@ def check():
             if CONTROL:
                 x.deliver(name, file, "typo" + text)
             else:
-                deliver_unreadable(x.folder(name) / "input", file, text)
+                deliver_unreadable(x.folder(name) / "input", numbered(file, 7), text)
         x.expect("the outputs to be withdrawn", lambda: not x.plant.told(0))
         time.sleep(1)
         say("a has withdrawn its outputs:", x.status("a")["refused"])
@@ -57,12 +59,9 @@ def check():
     time.sleep(25)
     told, exchange = x.plant.told(0), x.plant.flow()[0].real
     alarms = {topic: it for topic, it in x.view("t").status.alarms.items() if topic != "generous"}
-    is_old = lambda it: (
-        os.access(x.folder(it) / "input/area.toml", os.R_OK) and x.held(it, "area.toml") == SETTINGS
-    )
     return not told or exchange < LIMIT_MW + 0.001, (
         f"{x.plant.followed} tells {told} MW; the exchange is {exchange:.2f} MW, and the delivered limit {LIMIT_MW};"
-        f" the old area.toml is back on {list(filter(is_old, BOTH))}; summary current: {x.has_summary('t')};"
+        f" summary current: {x.has_summary('t')};"
         f" alarms in the registry: {sorted(alarms)}"
     )
 

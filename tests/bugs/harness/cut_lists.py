@@ -4,8 +4,10 @@ import os
 import time
 
 from harness import TOP, say
+from harness.documents import numbered
 from harness.pair import Pair
 from harness.plant import battery
+from harness.processes import FEED
 
 NONE_OUT, Z_OUT, Y_OUT = "id\n", "id\nz\n", "id\ny\nz\n"
 
@@ -35,21 +37,24 @@ def running_pair(kind=Pair):
     return x
 
 
-def move_in(x, who, text, dated=None):
-    """As `mv`, `cp -p` or `rsync -t` does, if it is `dated`."""
-    draft = x.folder(who) / "input/.outages.csv"
+def move_in(x, who, text, dated=None, revision=None):
+    """As `mv`, `cp -p` or `rsync -t` does, if it is `dated`. Returns its revision, for the other copy."""
+    revision, draft = revision or next(FEED.counter), x.folder(who) / "input/.outages.csv"
     draft.write_text(text)
     if dated:
         os.utime(draft, (dated, dated))
-    draft.rename(draft.with_name("outages.csv"))
+    name = numbered("outages.csv", revision)
+    draft.rename(draft.with_name(name))
+    draft.with_name(f"{name}.ready").touch()
+    return revision
 
 
-def next_period(x):
+def next_period(x, may_hold=False):
     """Judges the next schedule's outputs, at whichever copy is followed."""
     x.read()
     time.sleep(3)
     verdict = x.verdict(x.gate(1))
     x.go_to(1, 1)
     say("it holds", repr(x.held(x.plant.followed, "outages.csv")))
-    holds, line = x.judge(x.plant.followed, 1, 2)
+    holds, line = (x.judge if may_hold else x.serves)(x.plant.followed, 1, 2)
     return holds, f"the next result is {verdict}; {line}"

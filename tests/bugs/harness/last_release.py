@@ -1,11 +1,12 @@
-"""The program of 0.4.0, for scripts that begin on it."""
+"""The program of an earlier release, for scripts that begin on one."""
 
 import os
 
 from harness import Stuck
 
 
-def last_release():
-    if "FLEXGATE_0_4" not in os.environ:
-        raise Stuck("set FLEXGATE_0_4 to the program of 0.4.0")
-    return os.path.abspath(os.environ["FLEXGATE_0_4"])
+def last_release(version="0.4"):
+    variable = f"FLEXGATE_{version.replace('.', '_')}"
+    if variable not in os.environ:
+        raise Stuck(f"set {variable} to the program of {version}.0")
+    return os.path.abspath(os.environ[variable])

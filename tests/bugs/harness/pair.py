@@ -13,8 +13,10 @@ import time
 from contextlib import suppress
 
 from harness import FLEXGATE, PERIOD_S, TOP, cases, free_port, iso, say, until
+from harness.documents import numbered
 from harness.one_area import SETTINGS, Site
 from harness.plant import Plant, battery
+from harness.processes import FEED
 from harness.registry import Registry
 
 BOTH = ("a", "b")
@@ -101,6 +103,13 @@ class Pair(Site):
             document = super().deliver(each, file, text, revision)
         return document
 
+    def put_all(self, file, text, revision=None):
+        """Sends one document to each machine that is reached. Returns its revision, for a retry."""
+        revision = revision or next(FEED.counter)
+        name = numbered(file, revision)
+        say(name, {it: self.put(it, name, text, 10) for it in sorted(self.reached)})
+        return revision
+
     def launch(self, who, **options):
         if who not in BOTH:
             return super().launch(who, **options)
@@ -165,6 +174,16 @@ class Pair(Site):
             f" summary current: {self.has_summary('t')}; its alarms and refusals: {self.complaints(who)}"
         )
         return holds, line
+
+    def serves(self, who, period, wait_s=6):
+        """The same for a copy that can have every document, and so must have outputs too."""
+        holds, line = self.judge(who, period, wait_s)
+        return holds and bool(
+            until(lambda: self.plant.told(period), 5)
+        ) and self.loading() < 1.001, line
+
+    def lacks(self, who, file):
+        return "which this copy lacks" in self.status(who)["refused"].get(file, "")
 
     def show(self, what, period=0):
         say(
