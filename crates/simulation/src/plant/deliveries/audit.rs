@@ -163,7 +163,10 @@ impl Deliveries {
         let holds = |Sent { id, .. }: &Sent| match &*id.name.file {
             // It may lack only a row that the open cycle doesn't need.
             FORECAST if status.refused.contains_key(FORECAST) => true,
-            _ => status.saved.is_none() && (used.is_empty() || !status.refused.is_empty()),
+            _ => {
+                status.saved.is_none()
+                    && (status.uncertified.is_some() || !status.refused.is_empty())
+            }
         };
         // An older revision is as good as a newer one that has the same bytes.
         let made = self.senders.made.iter().map(|it| it.id.clone());

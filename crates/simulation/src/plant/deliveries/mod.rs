@@ -187,6 +187,10 @@ impl Deliveries {
             registry::restore_state(&backup, world.disk(&name)).expect("the backup is whole");
         }
         names.for_each(|it| world.start(&it));
+        // A copy alone stops if the registry refuses its incarnation, and is started again.
+        if self.run.hosts.len() == 1 {
+            world.doom(AREA);
+        }
         self.audit.restore_registry(world.now());
         self.run.is_registry_restored = true;
     }
@@ -203,7 +207,9 @@ impl Deliveries {
     fn finish(&mut self) {
         self.heal();
         (self.run.hosts.iter()).for_each(|it| it.machine().clock_error = SignedDuration::ZERO);
-        self.watch(3 * TAKEOVER);
+        self.watch(TAKEOVER);
+        self.heal();
+        self.watch(2 * TAKEOVER);
         self.check_calm();
         self.send_last();
         self.watch(TAKEOVER);

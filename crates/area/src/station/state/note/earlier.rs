@@ -58,3 +58,39 @@ pub fn unreadable() -> Note {
     }
     note
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(serde::Serialize)]
+    struct DeliveryOfLastRelease {
+        id: u64,
+        digest: Option<Digest>,
+        from: Timestamp,
+        until: Timestamp,
+        knew: Vec<u64>,
+        former: Vec<Digest>,
+        copied: Option<Timestamp>,
+    }
+
+    #[test]
+    fn a_note_of_the_last_release_keeps_its_gateways() {
+        let (time, tag) = (Timestamp::MIN, Digest::of(b"salted"));
+        let delivery = DeliveryOfLastRelease {
+            id: 7,
+            digest: Some(tag),
+            from: time,
+            until: Timestamp::MAX,
+            knew: vec![5, 6],
+            former: vec![tag],
+            copied: None,
+        };
+        let carriers = Carriers::default().with("gateway", 3);
+        let files = BTreeMap::from([(FORECAST, (time, delivery))]);
+        let rest = (files, None::<LastMove>, [Some(time), None], &carriers);
+        let bytes = postcard::to_stdvec(&(BTreeMap::from([(FORECAST, (time, tag))]), rest));
+        let note = Note::decode(&bytes.unwrap());
+        assert!(note.carriers == carriers && note.cited == [first(FORECAST.into(), tag)]);
+    }
+}
