@@ -70,7 +70,7 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
     let address = config.listen.unwrap_or(DEFAULT_ADDRESS);
     let listener = TcpListener::bind(address).await;
     let listener = listener.with_context(|| format!("can't listen on {address}"))?;
-    let token = inbox::api::token(&config.state).context("can't keep the login token")?;
+    let token = documents::api::token(&config.state).context("can't keep the login token")?;
     let console = Console {
         client: Client::connect(&config.registry)?.giving_up_after(PATIENCE),
         identity: config.registry.identity.holder()?.identity.to_string(),
@@ -97,7 +97,7 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
         .route("/api/schedules/{cycle}/csv", get(schedules::export))
         .with_state(Arc::new(console));
     let router = assets()
-        .merge(inbox::api::guard(api, &token))
+        .merge(documents::api::guard(api, &token))
         .layer(axum::middleware::map_response(secure));
     // A browser never sends the part after `#`, so the token stays out of logs.
     let url = format!("http://{}/#token={token}", listener.local_addr()?);

@@ -99,6 +99,9 @@ pub(crate) fn loose_stem(file: &str) -> String {
     let file = file.to_lowercase();
     let file = file.trim().trim_end_matches(".txt");
     let file = file.trim_end_matches(".csv").trim();
+    let file = file
+        .strip_suffix("ies")
+        .map_or(file.into(), |it| format!("{it}y"));
     file.trim_end_matches('s').to_owned()
 }
 

@@ -71,8 +71,6 @@ impl Alarms {
     /// With those about its inputs.
     pub fn all(&self, deliveries: &Deliveries) -> Vec<Alarm> {
         let mut all = deliveries.refusals();
-        let unsaved = deliveries.inbox.unsaved().borrow().clone();
-        all.extend(unsaved.map(|cause| Alarm::fault("state", cause)));
         all.extend(self.raised().values().cloned());
         all.extend(deliveries.doubts().into_iter().map(|mut it| {
             it.is_fault |= it.topic == FORECAST && !self.is_early.load(Relaxed);

@@ -68,7 +68,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
 
 async fn serve(config: Config) -> anyhow::Result<()> {
     config.clock.iter().try_for_each(Clock::validate)?;
-    let own = [&config.state].into_iter().chain(&config.outputs);
+    let kept = config.folder.join(documents::KEPT);
+    let own = [&config.state, &kept].into_iter().chain(&config.outputs);
     let _claim = disk::Claim::take(own, "a scheduler")?;
     let (client, time) = (Client::connect(&config.registry)?, Time::default());
     let opening = Deliveries::open(&config.folder, &config.state, client.clone(), time.clone());
@@ -143,7 +144,6 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     // Going on without one of them would keep the standby from taking over.
     tokio::select! {
         never = gate.run() => match never {},
-        cause = deliveries.inbox.failed() => bail!(cause),
         _ = tasks.join_next() => bail!("one of its tasks has crashed"),
     }
 }
@@ -156,18 +156,19 @@ async fn serve_locally(
     tasks: &mut JoinSet<()>,
 ) -> anyhow::Result<()> {
     if let Some(address) = config.listen {
-        let token = inbox::api::token(&config.state);
+        let token = documents::api::token(&config.state);
         let token =
             token.with_context(|| format!("can't keep a token in {}", config.state.display()))?;
-        inbox::api::keep_token(&config.state, &token);
+        documents::api::keep_token(&config.state, &token);
         let listener = TcpListener::bind(address)
             .await
             .with_context(|| format!("can't listen on {address}"))?;
-        let (inbox, routes) = (
-            deliveries.inbox.clone(),
+        let (inlet, routes) = (
+            deliveries.inlet.clone(),
             outputs::routes(config.outputs.clone(), alarms.clone()),
         );
-        tasks.spawn(async move { _ = inbox::api::serve(listener, &token, inbox, routes).await });
+        tasks
+            .spawn(async move { _ = documents::api::serve(listener, &token, inlet, routes).await });
     }
     if let Some(address) = config.metrics {
         let (deliveries, alarms, gauges) = (deliveries.clone(), alarms.clone(), metrics.clone());

@@ -128,10 +128,6 @@ impl Time {
         self.0.borrow().as_ref().map(Reading::now)
     }
 
-    pub async fn next_reading(&self) {
-        _ = self.0.subscribe().changed().await;
-    }
-
     /// Waits for a first reading.
     pub async fn now(&self) -> Timestamp {
         self.reading().await.now()

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use disk::{Disk, offload};
@@ -10,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::folder::Folder;
 use super::{Errand, Inlet, request};
-use crate::{ACK, Answer, Id, MARKER, Name};
+use crate::{ACK, Answer, Holdings, Id, MARKER, Name};
 
 /// How long a sender has to read its answer, unless that is among the newest.
 const ACK_LIFE: Duration = Duration::from_secs(600);
@@ -22,7 +23,7 @@ const ASK_AGAIN: Duration = Duration::from_secs(1);
 pub(super) struct Acks {
     /// Since when each has been seen.
     seen: BTreeMap<String, Instant>,
-    /// Entries whose 202 an errand will replace.
+    /// Entries whose answer an errand may replace.
     followed: BTreeSet<String>,
 }
 
@@ -49,7 +50,7 @@ pub(super) fn clear(disk: &dyn Disk, entry: &str, id: &Id) -> io::Result<()> {
 }
 
 impl Inlet {
-    /// Writes the first answer, and replaces a 202 with the final one.
+    /// Writes the first answer, and replaces it if it changes.
     pub(super) async fn acknowledge(&self, entry: String, id: Id) {
         let mut answer = self.role.answer(&id).await;
         while self.write_ack(&entry, &id, &answer, true).await.is_err() {
@@ -57,13 +58,24 @@ impl Inlet {
         }
         let mut folder = self.folder.lock().await;
         folder.answering.remove(&entry);
-        if is_final(&answer) || !folder.acks.followed.insert(entry.clone()) {
+        if !is_open(&answer) || !folder.acks.followed.insert(entry.clone()) {
             return;
         }
         drop(folder);
-        while !is_final(&answer) || self.write_ack(&entry, &id, &answer, false).await.is_err() {
+        while is_open(&answer) {
+            // A refused document is accepted later if it only lacked another.
+            let is_settled = |it: &Arc<Holdings>| it.is_accepted(&id) || it.get(&id).is_none();
+            if matches!(answer, Answer::Invalid(_))
+                && !(self.kept.watch().wait_for(is_settled).await)
+                    .is_ok_and(|it| it.is_accepted(&id))
+            {
+                break;
+            }
             sleep(ASK_AGAIN).await;
-            answer = self.role.answer(&id).await;
+            let next = self.role.answer(&id).await;
+            if next != answer && self.write_ack(&entry, &id, &next, false).await.is_ok() {
+                answer = next;
+            }
         }
         self.folder.lock().await.acks.followed.remove(&entry);
     }
@@ -95,7 +107,7 @@ impl Inlet {
         (written.await).inspect_err(|error| tracing::warn!("a document can't be answered: {error}"))
     }
 
-    /// Follows up the 202s of an earlier run, and removes old answers.
+    /// Follows up the open answers of an earlier run, and removes old answers.
     pub(super) async fn tend_acks(
         &self,
         folder: &mut Folder,
@@ -126,11 +138,17 @@ impl Inlet {
         if new.is_empty() && old.is_empty() {
             return Ok(());
         }
+        let held = self.kept.holdings();
         let tend = move |disk: &dyn Disk| {
             old.iter().try_for_each(|it| disk.remove(it))?;
             let read = |(entry, name): (String, Option<Name>)| {
                 let ack = disk.read(&format!("{entry}{ACK}")).ok().flatten();
-                let is_pending = ack.is_some_and(|it| it.starts_with(b"202"));
+                let is_held = name.as_ref().is_some_and(|it| {
+                    held.documents()
+                        .any(|own| own.id.name == *it && !held.is_accepted(&own.id))
+                });
+                let is_pending = ack
+                    .is_some_and(|it| it.starts_with(b"202") || is_held && it.starts_with(b"422 "));
                 (entry, name.filter(|_| is_pending))
             };
             Ok(Vec::from_iter(new.into_iter().map(read)))
@@ -150,6 +168,10 @@ impl Inlet {
     }
 }
 
-fn is_final(answer: &Answer) -> bool {
-    !matches!(answer, Answer::Pending(_) | Answer::Unsaved(_))
+/// Whether it may yet change.
+fn is_open(answer: &Answer) -> bool {
+    matches!(
+        answer,
+        Answer::Pending(_) | Answer::Unsaved(_) | Answer::Invalid(_)
+    )
 }

@@ -134,6 +134,7 @@ impl Inlet {
         let alike = [
             format!("{stem}.csv"),
             format!("{stem}s.csv"),
+            format!("{}ies.csv", stem.trim_end_matches('y')),
             file.to_lowercase(),
         ];
         let alike = alike.into_iter().filter(|_| file.contains('.'));

@@ -234,3 +234,21 @@ async fn a_document_that_cannot_be_read_is_refused_until_it_can() {
     wait(1.0).await;
     assert!(rig.strays().is_empty() && rig.ack("outages@1.csv").starts_with("200"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_422_becomes_200_if_the_document_fits_later() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new().await;
+        rig.drop_in("outages@1.csv", "bad");
+        wait(3.0).await;
+        if restarts {
+            rig = Rig::on(rig.disk.clone()).await;
+            wait(3.0).await;
+        }
+        assert_eq!(rig.ack("outages@1.csv"), "422 bad\n");
+        let id = document("outages@1.csv", "bad").id;
+        rig.kept.accept(vec![id]).await.unwrap();
+        wait(3.0).await;
+        assert_eq!(rig.ack("outages@1.csv"), "200 accepted\n");
+    }
+}

@@ -54,6 +54,11 @@ impl Role for Lenient {
 
     fn answer<'a>(&'a self, id: &'a Id) -> BoxFuture<'a, Answer> {
         Box::pin(async {
+            let holdings = self.kept.holdings();
+            if !holdings.is_accepted(id) && holdings.get(id).is_some_and(|it| *it.bytes == *b"bad")
+            {
+                return Answer::Invalid("bad".into());
+            }
             let accepted =
                 !self.is_cut_off.load(Relaxed) && self.kept.accept(vec![id.clone()]).await.is_ok();
             match accepted {

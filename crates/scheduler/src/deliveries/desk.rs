@@ -1,38 +1,24 @@
-//! What this scheduler knows of its own folder and of the registry's inputs. It does no I/O.
+//! What this scheduler knows of the registry's inputs, and how its own documents stand to those.
 
-mod ahead;
-mod outages;
-
-use std::collections::BTreeMap;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
-use inbox::{Absence, Arrival, Arrivals, Content, Effect, File, Files, Order, Reader, Snapshot};
+use anyhow::Context;
+use documents::{Document, File, Files, Holdings, Id, Kept, Name, Numbering, Revision, Snapshot};
 use jiff::Timestamp;
 use ledger::InputFile;
-use serde::{Deserialize, Serialize};
-use summary::Digest;
+use protocol::Client;
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::task::spawn_blocking;
 
-use super::receipt::{CLOCK_ERROR, Now, Receipt, Sighting};
+use super::ahead::Ahead;
+use super::first::First;
+use super::lost::Lost;
+use super::offers::Offers;
 use crate::Inputs;
-use crate::inputs::{CASE, InputReader, OUTAGES};
+use crate::inputs::{CASE, InputReader};
 use crate::time::Time;
-
-/// How long a sender waits to hear that the registry has its file.
-const CONFIRM_PATIENCE: Duration = Duration::from_secs(5);
-
-/// What outlasts a restart, by name.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Receipts {
-    /// This state has yet to take its first files.
-    pub is_new: bool,
-    pub own: BTreeMap<String, Receipt>,
-    pub seen: BTreeMap<String, Sighting>,
-    #[serde(skip)]
-    pub notes: super::stored::Notes,
-}
 
 /// One version of the registry's inputs.
 pub struct Shared {
@@ -47,54 +33,69 @@ impl Shared {
 }
 
 pub struct Desk {
+    pub kept: Arc<Kept>,
+    pub client: Client,
+    pub time: Time,
+    pub lost: Lost,
     state: Mutex<State>,
-    settled: Condvar,
-    time: Time,
-    /// Marked whenever a receipt changes, or the registry's inputs do.
+    /// Held while the registry is read, so that an older answer never follows a newer.
+    reading: tokio::sync::Mutex<()>,
+    /// Marked whenever there may be more to settle, or the registry's inputs change.
     pub changed: watch::Sender<()>,
+    /// Marked whenever a document's answer may have changed.
+    pub judged: watch::Sender<()>,
 }
 
-#[derive(Clone)]
 pub struct State {
-    /// The last good ones in the folder. `None` before the first look at it.
-    files: Option<Files>,
-    has_opened: bool,
-    arrivals: Arrivals,
-    /// When each came that was seen to, until the replicas have next told the time.
-    unchecked: BTreeMap<String, Instant>,
-    pub receipts: Receipts,
     pub shared: Arc<Shared>,
+    /// Whether the registry has answered since the start.
+    pub has_read: bool,
     pub reader: InputReader,
-    /// Why files that are due don't fit those in the registry.
-    pub misfits: BTreeMap<String, String>,
-    pub ahead: ahead::Ahead,
-    /// The date of the registry's outages, if any scheduler has made those of two lists.
-    pub merged: Option<Timestamp>,
+    pub first: First,
+    /// Each file's highest revision that is known to have stood in the registry.
+    pub highest: BTreeMap<String, Revision>,
+    /// The registry has had these, though the store may not say so yet.
+    pub saved: BTreeSet<Id>,
+    /// These came too late. Each has the version of its file that stood when that was found.
+    pub passed: BTreeMap<Id, u64>,
+    /// This scheduler numbered these before it knew of a delivery elsewhere, which may be the later.
+    pub overtaken: BTreeSet<Id>,
+    /// Why each didn't fit when it was last tried.
+    pub causes: BTreeMap<Id, String>,
+    /// Those that still didn't when no more could be delivered.
+    pub misfits: BTreeSet<Id>,
+    /// Lists that wait until the registry's history is in reach.
+    pub unchecked: Vec<Id>,
+    pub ahead: Ahead,
 }
 
 impl Desk {
-    pub fn new(receipts: Receipts, time: Time) -> Self {
-        let now = Now(protocol::clock::now(), SystemTime::now());
-        let seen_at = |(name, it): (&String, &Receipt)| Some((name.clone(), it.seen_at(now)?));
+    pub fn new(kept: Arc<Kept>, client: Client, time: Time, lost: Lost, first: First) -> Self {
         let set = Snapshot::of(Files::new(), Err("the registry has no inputs yet".into()));
         let version = ledger::Inputs::default();
         let state = State {
-            files: None,
-            has_opened: false,
-            arrivals: BTreeMap::new(),
-            unchecked: receipts.own.iter().filter_map(seen_at).collect(),
-            receipts,
             shared: Shared { version, set }.into(),
+            has_read: false,
             reader: InputReader::default(),
-            misfits: BTreeMap::new(),
-            ahead: ahead::Ahead::default(),
-            merged: None,
+            first,
+            highest: lost.revisions(),
+            saved: BTreeSet::new(),
+            passed: BTreeMap::new(),
+            overtaken: BTreeSet::new(),
+            causes: BTreeMap::new(),
+            misfits: BTreeSet::new(),
+            unchecked: Vec::new(),
+            ahead: Ahead::default(),
         };
         Self {
-            state: state.into(),
-            settled: Condvar::new(),
+            kept,
+            client,
             time,
+            lost,
+            state: state.into(),
+            reading: tokio::sync::Mutex::default(),
             changed: watch::Sender::default(),
+            judged: watch::Sender::default(),
         }
     }
 
@@ -102,265 +103,151 @@ impl Desk {
         self.state.lock().expect("no holder panics")
     }
 
-    pub fn now(&self) -> Now {
-        let agreed = self.time.known().unwrap_or_else(protocol::clock::now);
-        Now(agreed, SystemTime::now())
+    pub fn shared(&self) -> Arc<Shared> {
+        self.state().shared.clone()
     }
 
-    fn is_clock_right(&self) -> bool {
-        self.now()
-            .0
-            .duration_since(protocol::clock::now())
-            .unsigned_abs()
-            < CLOCK_ERROR
+    /// By the replicas' clocks, once those are known.
+    pub fn time_now(&self) -> Timestamp {
+        self.time.known().unwrap_or_else(protocol::clock::now)
     }
 
-    pub fn learn(&self, shared: Arc<Shared>) {
-        let (mut state, at) = (self.state(), SystemTime::now());
-        let seen = &mut state.receipts.seen;
-        for (name, &InputFile { dated, .. }) in &shared.version.files {
-            if seen.get(name).is_none_or(|it| it.dated != dated) {
-                seen.insert(name.clone(), Sighting { dated, at });
-            }
+    /// Reads the registry's newest version.
+    pub async fn refresh(&self) -> anyhow::Result<Arc<Shared>> {
+        let _reading = self.reading.lock().await;
+        let (version, known) = (self.client.inputs().await?, self.shared());
+        if known.version == version {
+            self.state().has_read = true;
+            return Ok(known);
         }
-        let old = std::mem::replace(&mut state.shared, shared.clone());
-        state.ahead.follow(&old, &shared);
+        let shared = self.fetch(version, known).await?;
+        self.state().learn(shared.clone(), &self.kept.holdings());
         self.changed.send_replace(());
+        self.judged.send_replace(());
+        Ok(shared)
     }
 
-    /// Dates every receipt, and notes those that the registry has.
-    pub fn settle(&self) {
-        let (state, now) = (&mut *self.state(), self.now());
-        let (before, is_clock_right) = (state.receipts.clone(), self.is_clock_right());
-        Receipt::doubt_copies(&mut state.receipts.own, &state.shared.version);
-        for (name, receipt) in &mut state.receipts.own {
-            receipt.doubt_time(is_clock_right, now);
-            if let Some(came) = state.unchecked.remove(name) {
-                receipt.check_date(came.elapsed(), now);
-            }
-            receipt.fix_date(now);
-            receipt.settle(name, &state.shared.version, now);
+    /// Fetches and reads only what differs from the `known`.
+    pub async fn fetch(
+        &self,
+        version: ledger::Inputs,
+        known: Arc<Shared>,
+    ) -> anyhow::Result<Arc<Shared>> {
+        let mut files = Files::new();
+        for (name, digest) in Vec::from_iter(version.digests()) {
+            let is_known = known.version.digests().any(|it| it == (name, digest));
+            let file = match is_known {
+                true => known.set.files[name].clone(),
+                false => {
+                    let fetched = self.client.fetch(&[digest]).await;
+                    undated(&fetched.with_context(|| name.clone())?.concat().into())
+                }
+            };
+            files.insert(name.clone(), file);
         }
-        state.note_doubted_outages(now);
-        self.changed.send_if_modified(|()| state.receipts != before);
-        self.settled.notify_all();
+        let read = move || {
+            let value = match files == known.set.files {
+                true => known.set.value.clone(),
+                false => Inputs::parse(&files, known.set.in_force()).map(Arc::new),
+            };
+            let set = Snapshot::of(files, value);
+            Shared { version, set }.into()
+        };
+        Ok(spawn_blocking(read).await?)
+    }
+
+    /// What is due in this version of the registry's inputs, with the files of the first start.
+    pub fn offers(&self, version: &ledger::Inputs) -> Offers {
+        let state = self.state();
+        let own = state.due(&self.kept.holdings(), version);
+        state.first.offers(version).into_iter().chain(own).collect()
+    }
+
+    /// Notes which lists in force have the numbers of a case that is refused. It blocks.
+    pub fn strand(&self, refused: &Document) {
+        if refused.id.name.file == CASE {
+            let ahead = self.state().ahead.clone();
+            let stranded = ahead.meant_for(&refused.bytes, &self.shared());
+            self.state().ahead.stranded.extend(stranded);
+        }
     }
 }
 
 impl State {
-    pub fn having(&self, order: Order, now: Now) -> impl Iterator<Item = (&String, &Receipt)> {
-        let receipts = self.receipts.own.iter().filter(|_| self.files.is_some());
-        let version = &self.shared.version;
-        receipts.filter(move |(name, it)| it.order(name, version, now) == order)
+    fn learn(&mut self, shared: Arc<Shared>, holdings: &Holdings) {
+        for (name, file) in &shared.version.files {
+            let own = id_of(name, file).filter(|it| holdings.knows(it));
+            let highest = self.highest.entry(name.clone()).or_default();
+            let has_risen = file.revision > *highest;
+            *highest = file.revision.max(*highest);
+            if own.is_none() && has_risen {
+                let ids = holdings.of(name).map(|it| it.id.clone());
+                let ids = ids.filter(|it| Numbering::gave(it.name.revision));
+                let ids = Vec::from_iter(ids.filter(|it| !self.is_saved(it, holdings)));
+                self.overtaken.extend(ids);
+            }
+            self.saved
+                .extend(own.filter(|it| !holdings.is_accepted(it)));
+        }
+        let old = std::mem::replace(&mut self.shared, shared.clone());
+        self.ahead.follow(&old, &shared);
+        self.has_read = true;
     }
 
-    /// Whether a delivery has waited for so long that the time may have been set meanwhile.
-    pub fn has_waited(&self) -> bool {
-        self.unchecked.values().any(|it| it.elapsed() > CLOCK_ERROR)
+    /// Whether the registry has had it.
+    pub fn is_saved(&self, id: &Id, holdings: &Holdings) -> bool {
+        let standing = self.shared.version.files.get(&id.name.file);
+        holdings.is_accepted(id)
+            || self.saved.contains(id)
+            || standing.and_then(|it| id_of(&id.name.file, it)).as_ref() == Some(id)
     }
 
-    /// The registry's set with as many of the due files as fit, and the dates of all that are due.
-    pub fn proposal(&self, now: Now) -> (Snapshot<Inputs>, BTreeMap<String, Timestamp>) {
-        let (mut files, mut dates) = (self.shared.set.files.clone(), BTreeMap::new());
-        for (name, receipt) in self.having(Order::Later, now) {
-            match self.files.as_ref().and_then(|it| it.get(name)) {
-                Some(file) => files.insert(name.clone(), undated(&file.bytes)),
-                None => files.remove(name),
+    /// Whether the registry can no longer take it.
+    pub fn is_late(&self, id: &Id, version: &ledger::Inputs) -> bool {
+        let standing = version.files.get(&id.name.file);
+        self.overtaken.contains(id) || standing.is_some_and(|it| it.revision >= id.name.revision)
+    }
+
+    fn due(&self, holdings: &Holdings, version: &ledger::Inputs) -> Vec<Document> {
+        let is_due = |Document { id, arrived, .. }: &&Document| {
+            let standing = version.files.get(&id.name.file);
+            let is_missed = |it: &InputFile| {
+                !is_amendment(it.revision, id.name.revision) || timestamp(*arrived) > it.dated
             };
-            dates.insert(
-                name.clone(),
-                receipt.earliest(name, &self.shared.version, now),
-            );
-        }
-        if let Some(both) = self.outages_of_both(now) {
-            let dated = self.shared.version.files[OUTAGES].dated;
-            dates.insert(OUTAGES.into(), super::merged::date_after(dated));
-            files.insert(OUTAGES.into(), undated(&both));
-        }
-        (inbox::accept(&self.reader, &files, &self.shared.set), dates)
-    }
-
-    fn effect(&self, name: &str, sent: Option<Digest>, now: Now) -> Effect {
-        let version = &self.shared.version;
-        let receipt = self.receipts.own.get(name).filter(|it| it.digest == sent);
-        if receipt.is_some_and(|it| it.order(name, version, now) == Order::Later) {
-            Effect::Pending("accepted, but only this scheduler has it until the registry takes it")
-        } else if receipt.is_some_and(Receipt::was_saved)
-            || version.files.get(name).is_some_and(|it| it.digest == sent)
-        {
-            Effect::Full
-        } else {
-            Effect::Replaced("another file has taken its place. Send it again if it is still meant")
-        }
-    }
-
-    fn note(&mut self, files: &Files, now: Now) {
-        let arrival = |name: &String| *self.arrivals.get(name).unwrap_or(&Arrival::MISSING);
-        let since = files.keys().map(|name| arrival(name).placed).min();
-        let since = std::mem::take(&mut self.receipts.is_new)
-            .then_some(since)
-            .flatten();
-        let (receipts, known) = (&mut self.receipts.own, &self.shared.version);
-        let dates = (self.arrivals.iter())
-            .filter(|it| matches!(it.1.content, Content::File(_)))
-            .map(|(name, it)| (name, it.stamp));
-        let mut copied_at = match self.files {
-            None => Receipt::copies(receipts, files, dates.collect()),
-            Some(_) => Vec::new(),
+            // One that the registry has had is due again after a restore. But amendments begin
+            // again then, so a lower one may be the later.
+            !self.is_late(id, version)
+                && (!self.is_saved(id, holdings) || standing.is_none_or(is_missed))
         };
-        copied_at.retain(|at| {
-            !self
-                .arrivals
-                .values()
-                .any(|it| it.stamp == *at && it.follows_mark)
-        });
-        let before = self.files.replace(files.clone()).unwrap_or_default();
-        for (name, file) in files.iter().filter(|it| before.get(it.0) != Some(it.1)) {
-            let (last, seen) = (receipts.get(name), self.receipts.seen.get(name).copied());
-            let mut arrival = arrival(name);
-            // The saved one stands in for a file that is refused or missing.
-            let digest = Digest::of(&file.bytes);
-            if arrival.content != Content::File(digest)
-                && arrival.stamp != file.delivered
-                && before.is_empty()
-            {
-                if last.is_some_and(|it| it.digest == Some(digest)) {
-                    continue;
-                }
-                arrival = Arrival::at(Content::File(digest), inbox::Way::Found, file.delivered);
-            }
-            let was_here = last.is_some_and(|it| it.contents().contains(&digest));
-            let follows_mark = arrival.follows_mark;
-            arrival.follows_mark &= (was_here || !known.had(name, digest))
-                && (self.receipts.notes.unmarked.as_ref()).is_some_and(|it| !it.contains(&digest));
-            let receipt = Receipt::of_file(file, arrival, last, seen, since);
-            if last != Some(&receipt) {
-                if name == OUTAGES {
-                    self.receipts.notes.outages_follow_mark = follows_mark;
-                }
-                self.unchecked.remove(name);
-                self.unchecked
-                    .extend(receipt.seen_at(now).map(|it| (name.clone(), it)));
-            }
-            receipts.insert(name.clone(), receipt);
-        }
-        Receipt::doubt(receipts, &copied_at);
-        (self.receipts.notes.unmarked)
-            .get_or_insert_with(|| receipts.values().flat_map(Receipt::contents).collect());
-        let is_gone =
-            |name: &String, it: &mut Receipt| it.digest.is_some() && !files.contains_key(name);
-        for (name, last) in Vec::from_iter(receipts.extract_if(.., is_gone)) {
-            let removal = last.of_removal(
-                &name,
-                arrival(&name),
-                self.receipts.seen.get(&name).copied(),
-                known,
-                now,
-            );
-            self.unchecked.remove(&name);
-            let seen_at = removal.as_ref().and_then(|it| it.seen_at(now));
-            self.unchecked.extend(seen_at.map(|it| (name.clone(), it)));
-            receipts.extend(removal.map(|it| (name, it)));
-        }
+        holdings.documents().filter(is_due).cloned().collect()
     }
+}
+
+/// Whether two revisions differ only in their amendments.
+pub fn is_amendment(one: Revision, other: Revision) -> bool {
+    (one.epoch, one.number) == (other.epoch, other.number)
+}
+
+/// `None` for a file that has been removed.
+pub fn id_of(name: &str, file: &InputFile) -> Option<Id> {
+    Some(Id {
+        name: Name::new(name, file.revision),
+        digest: file.digest?,
+    })
+}
+
+pub fn timestamp(time: SystemTime) -> Timestamp {
+    let since = time
+        .duration_since(SystemTime::UNIX_EPOCH)
+        .unwrap_or_default();
+    Timestamp::UNIX_EPOCH.checked_add(since).unwrap_or_default()
+}
+
+pub fn system_time(time: Timestamp) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::try_from(time.as_duration()).unwrap_or_default()
 }
 
 /// In the registry's set, only the content tells two files apart.
 pub fn undated(bytes: &Arc<[u8]>) -> File {
     File::new(bytes.clone(), SystemTime::UNIX_EPOCH)
 }
-
-/// The folder need not hold a whole set, or a new one, so its files are judged with the registry's.
-impl Reader for Desk {
-    type Value = Files;
-
-    fn names(&self, files: &Files) -> Vec<String> {
-        self.state().reader.names(files)
-    }
-
-    fn absence(&self, name: &str) -> Absence {
-        self.state().reader.absence(name)
-    }
-
-    fn is_misnamed(&self, name: &str, other: &str, is_missing: bool) -> bool {
-        self.state().reader.is_misnamed(name, other, is_missing)
-    }
-
-    fn subject(&self, name: &str) -> &'static [&'static str] {
-        self.state().reader.subject(name)
-    }
-
-    fn parse(&self, files: &Files, _: Option<(&Files, &Files)>) -> Result<Files, String> {
-        Ok(files.clone())
-    }
-
-    fn admit(&self, name: &str, files: &Files, last: Option<&Files>) -> Result<(), String> {
-        let (mut trial, now) = (self.state().clone(), self.now());
-        // Until it has seen inputs in the registry, those in force are its own last good ones.
-        if let Some(last) = last.filter(|_| trial.receipts.seen.is_empty())
-            && let Ok(inputs) = Inputs::parse(last, None)
-        {
-            trial.reader.parse(files, Some((last, &inputs)))?;
-        }
-        let waiting = trial.receipts.own.get(name).cloned();
-        trial.note(files, now);
-        if let Some(waiting) = waiting.filter(|_| !trial.misfits.contains_key(name))
-            && waiting.outranks(&trial.receipts.own[name], name, &trial.shared.version, now)
-        {
-            return Err(format!(
-                "{name}: the one here may be an old copy, so the delivery before it stands"
-            ));
-        }
-        let (mut set, _) = trial.proposal(now);
-        set.value?;
-        let Some(mut cause) = set.refused.remove(name) else {
-            return Ok(());
-        };
-        if name == CASE {
-            let stranded = trial.ahead.meant_for(&files[CASE].bytes, &trial.shared);
-            let ahead = &mut self.state().ahead;
-            ahead.stranded.extend(stranded);
-            cause.extend(ahead.alarms().map(|it| format!(". {}", it.1)));
-        }
-        Err(cause)
-    }
-
-    fn arrived(&self, arrivals: &Arrivals) {
-        self.state().arrivals = arrivals.clone();
-    }
-
-    fn replaced(&self, name: &str) -> Option<Arc<[u8]>> {
-        let state = self.state();
-        let is_due = (state.having(Order::Later, self.now())).any(|it| it.0 == name);
-        let file = state.shared.set.files.get(name).filter(|_| !is_due);
-        file.map(|it| it.bytes.clone())
-    }
-
-    fn confirm(&self, name: &str, sent: &[u8]) -> Effect {
-        let sent = Some(Digest::of(sent));
-        let effect = |state: &State| state.effect(name, sent, self.now());
-        let waits = |state: &mut State| matches!(effect(state), Effect::Pending(_));
-        let waited = (self.settled).wait_timeout_while(self.state(), CONFIRM_PATIENCE, waits);
-        effect(&waited.expect("no holder panics").0)
-    }
-
-    fn take(&self, snapshot: &Arc<Snapshot<Files>>) {
-        let (mut state, now) = (self.state(), self.now());
-        // The first is the saved copy, which may be older than the receipts.
-        if std::mem::replace(&mut state.has_opened, true) && snapshot.value.is_ok() {
-            state.note(&snapshot.files, now);
-            if self.time.is_known() {
-                for receipt in state.receipts.own.values_mut() {
-                    receipt.doubt_time(self.is_clock_right(), now);
-                    receipt.fix_date(now);
-                }
-            }
-            self.changed.send_replace(());
-        }
-    }
-}
-
-#[cfg(test)]
-mod histories;
-#[cfg(test)]
-mod tests;

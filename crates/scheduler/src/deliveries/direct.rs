@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use documents::accept;
 use ledger::{InputFile, Inputs as Version};
 use protocol::Client;
 use protocol::calls::FileChange;
@@ -70,22 +71,24 @@ impl Deliveries {
     }
 
     async fn judge(&self, newest: &Arc<Shared>) -> anyhow::Result<Changes> {
-        let reader = self.desk().state().reader.clone();
+        let reader = self.desk.state().reader.clone();
         // Until it knows the exchange, it would refuse what is sound.
         if reader.areas.is_none() && newest.set.value.is_ok() {
             return Ok(Changes::new());
         }
         let mut versions = timeout(HISTORY_PATIENCE, self.since_judged(&newest.version)).await??;
         let base = self
+            .desk
             .fetch(versions.pop().expect("it has the newest"), newest.clone())
             .await?;
         let (mut good, mut dates) = (base.set.clone(), base.version.files.clone());
         for version in versions.into_iter().rev() {
             let (next, reader) = (
-                self.fetch(version.clone(), newest.clone()).await?,
+                self.desk.fetch(version.clone(), newest.clone()).await?,
                 reader.clone(),
             );
-            good = spawn_blocking(move || inbox::accept(&reader, &next.set.files, &good)).await?;
+            good =
+                spawn_blocking(move || accept(&reader, &next.set.files, |_| true, &good)).await?;
             dates.extend(
                 version
                     .files
@@ -131,7 +134,7 @@ impl Deliveries {
         {
             versions.push(match judged.filter(|it| it.version + 1 == last.version) {
                 Some(judged) => judged.clone(),
-                None => self.client.inputs_at(last.version - 1).await?,
+                None => self.desk.client.inputs_at(last.version - 1).await?,
             });
         }
         Ok(versions)
@@ -148,7 +151,7 @@ impl Deliveries {
                 _ = changed.changed().await;
                 continue;
             };
-            let Ok(original) = put_back_from(&self.client, name, file).await else {
+            let Ok(original) = put_back_from(&self.desk.client, name, file).await else {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
@@ -160,7 +163,7 @@ impl Deliveries {
                 .filter(|it| it.0 > file.version || it.0 == file.version && was_put_back);
             let found = own.or(was_put_back.then_some((file.version, None)));
             undone.extend(found.map(|it| (name.clone(), it)));
-            self.desk().changed.send_if_modified(|()| was_put_back);
+            self.desk.changed.send_if_modified(|()| was_put_back);
         }
     }
 }

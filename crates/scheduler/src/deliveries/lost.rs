@@ -5,25 +5,32 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
-use disk::{Format, RealDisk};
+use disk::{Disk, Format, RealDisk};
+use documents::{Files, Revision, accept};
+use jiff::Timestamp;
 use ledger::InputFile;
 use protocol::calls::FileChange;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use summary::Digest;
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use super::desk::{Desk, is_amendment};
 use super::direct::Changes;
-use super::{Deliveries, Shared, TIME_PATIENCE, undated};
+use super::{Deliveries, Shared, undated};
 use crate::inputs::FILES;
 
 const FOLDER: &str = "in-registry";
 const FORMAT: Format = Format {
     name: "an input that the registry had",
-    version: 1,
+    version: 2,
 };
+/// How long it waits to hear which cluster serves it.
+const CLUSTER_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct Kept {
@@ -33,13 +40,44 @@ struct Kept {
     content: Option<Bytes>,
 }
 
+/// The digest, size, version, sender, date and earlier digests of a file that had no revision.
+type Unnumbered = (Option<Digest>, u64, u64, String, Timestamp, Vec<u64>);
+
 impl Kept {
-    /// Only a restore changes a file without raising its version. Its date alone may be lost,
-    /// and then another scheduler's older file would outrank it.
+    /// One that can't be read counts as none.
+    fn load(disk: &dyn Disk, name: &str) -> Option<Self> {
+        FORMAT.load(disk, name).unwrap_or_else(|_| {
+            let first = Format {
+                version: 1,
+                ..FORMAT
+            };
+            let (cluster, file, content): (_, Unnumbered, _) = first.load(disk, name).ok()??;
+            let (digest, bytes, version, by, dated, _) = file;
+            let file = InputFile {
+                digest,
+                bytes,
+                version,
+                by,
+                dated,
+                ..InputFile::default()
+            };
+            Some(Self {
+                cluster,
+                file,
+                content,
+            })
+        })
+    }
+
+    /// Only a restore lowers a feed's number. Amendments begin again after one, so they show nothing:
+    /// then a file is lost if the registry has gone back in both its version and its date.
     fn is_lost(&self, cluster: &str, now: Option<&InputFile>) -> bool {
         let own = &self.file;
-        self.cluster == cluster
-            && now.is_none_or(|it| it.version <= own.version && it.dated < own.dated)
+        let has_gone_back = |it: &InputFile| match is_amendment(it.revision, own.revision) {
+            true => it.version <= own.version && it.dated < own.dated,
+            false => it.revision < own.revision,
+        };
+        self.cluster == cluster && now.is_none_or(has_gone_back)
     }
 }
 
@@ -47,8 +85,6 @@ pub struct Lost {
     folder: PathBuf,
     cluster: watch::Sender<Option<String>>,
     known: Mutex<Known>,
-    /// Rung when there is more to save.
-    pub has_more: Notify,
 }
 
 #[derive(Default)]
@@ -63,14 +99,15 @@ impl Lost {
     pub fn load(state: &Path) -> Self {
         let (folder, mut known) = (state.join(FOLDER), Known::default());
         for name in FILES {
-            let kept = RealDisk::open(&folder).and_then(|disk| FORMAT.load(&disk, name));
-            (known.kept).extend(kept.ok().flatten().map(|it| (name.into(), Arc::new(it))));
+            let kept = RealDisk::open(&folder)
+                .ok()
+                .and_then(|disk| Kept::load(&disk, name));
+            (known.kept).extend(kept.map(|it| (name.into(), Arc::new(it))));
         }
         Self {
             folder,
             cluster: watch::Sender::default(),
             known: known.into(),
-            has_more: Notify::new(),
         }
     }
 
@@ -91,6 +128,23 @@ impl Lost {
         }
     }
 
+    pub fn revisions(&self) -> BTreeMap<String, Revision> {
+        let kept = &self.known().kept;
+        kept.iter()
+            .map(|it| (it.0.clone(), it.1.file.revision))
+            .collect()
+    }
+
+    /// The registry's inputs as they were last kept, with no version of their own.
+    pub fn last_known(&self) -> (ledger::Inputs, Files) {
+        let (mut version, mut files) = (ledger::Inputs::default(), Files::new());
+        for (name, kept) in &self.known().kept {
+            version.files.insert(name.clone(), kept.file.clone());
+            files.extend((kept.content.iter()).map(|it| (name.clone(), undated(&it[..].into()))));
+        }
+        (version, files)
+    }
+
     pub fn refusals(&self) -> BTreeMap<String, String> {
         self.known().misfits.clone()
     }
@@ -101,15 +155,13 @@ impl Lost {
         for name in FILES {
             let (kept, file) = (known.kept.get(name), newest.version.files.get(name));
             if let Some(kept) = kept.filter(|it| it.is_lost(cluster, file)) {
-                let (content, dated) = (kept.content.clone(), kept.file.dated);
-                lost.insert(
-                    name.into(),
-                    FileChange {
-                        content,
-                        revision: None,
-                        dated,
-                    },
-                );
+                let revision = Some(kept.file.revision);
+                let change = FileChange {
+                    content: kept.content.clone(),
+                    revision: revision.filter(|_| file.map(|it| it.revision) < revision),
+                    dated: kept.file.dated,
+                };
+                lost.insert(name.into(), change);
             } else if let Some(file) = file
                 && kept.is_none_or(|it| it.file != *file || it.cluster != cluster)
             {
@@ -121,7 +173,6 @@ impl Lost {
                 };
                 known.kept.insert(name.into(), kept.into());
                 known.unsaved.insert(name.into());
-                self.has_more.notify_one();
             }
         }
         lost
@@ -131,17 +182,20 @@ impl Lost {
 impl Deliveries {
     /// Takes the identity of the cluster that serves it.
     pub fn hear_cluster(&self, cluster: &str) {
-        if self.lost.cluster.borrow().as_deref() != Some(cluster) {
-            self.lost.cluster.send_replace(Some(cluster.into()));
-            self.desk().changed.send_replace(());
+        let Desk { lost, changed, .. } = &*self.desk;
+        if lost.cluster.borrow().as_deref() != Some(cluster) {
+            lost.cluster.send_replace(Some(cluster.into()));
+            changed.send_replace(());
         }
     }
+}
 
+impl Desk {
     /// What delivers again, with their own dates, the files that the `newest` version has lost.
-    pub(super) async fn returning(&self, newest: &Arc<Shared>) -> anyhow::Result<Changes> {
+    pub async fn returning(&self, newest: &Arc<Shared>) -> anyhow::Result<Changes> {
         let mut heard = self.lost.cluster.subscribe();
         if !self.lost.known().kept.is_empty() {
-            _ = timeout(TIME_PATIENCE, heard.wait_for(Option::is_some)).await;
+            _ = timeout(CLUSTER_PATIENCE, heard.wait_for(Option::is_some)).await;
         }
         let Some(cluster) = heard.borrow().clone() else {
             return Ok(Changes::new());
@@ -155,8 +209,9 @@ impl Deliveries {
                     None => files.remove(name),
                 };
             }
-            let (reader, newest) = (self.desk().state().reader.clone(), newest.clone());
-            let set = spawn_blocking(move || inbox::accept(&reader, &files, &newest.set)).await?;
+            let (reader, newest) = (self.state().reader.clone(), newest.clone());
+            let set =
+                spawn_blocking(move || accept(&reader, &files, |_| true, &newest.set)).await?;
             for name in lost.keys() {
                 if let Some(cause) = set.refused.get(name).or(set.value.as_ref().err()) {
                     let cause = format!(
@@ -197,4 +252,21 @@ fn only_a_file_that_its_own_cluster_has_gone_back_on_is_lost() {
     for (version, second) in [(3, 50), (3, 60), (6, 40)] {
         assert!(!kept.is_lost("live", Some(&file(version, second))));
     }
+}
+
+#[test]
+fn a_feeds_number_decides_whatever_the_dates() {
+    let file = |version, number, second| InputFile {
+        version,
+        revision: Revision::numbered(number),
+        dated: Timestamp::from_second(second).unwrap(),
+        ..InputFile::default()
+    };
+    let kept = Kept {
+        cluster: "live".into(),
+        file: file(5, 18, 50),
+        content: None,
+    };
+    assert!(kept.is_lost("live", Some(&file(9, 17, 90))));
+    assert!(!kept.is_lost("live", Some(&file(2, 19, 20))));
 }

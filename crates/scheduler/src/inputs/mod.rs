@@ -3,6 +3,7 @@
 mod contingencies;
 mod day;
 mod dropped;
+mod folder;
 mod misread;
 mod origins;
 mod outages;
@@ -21,10 +22,10 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use bytes::Bytes;
+use documents::{Files, Reader};
 use grid::matpower::{Case, Part};
 use grid::table::Table;
 use grid::{Error, Forecast};
-use inbox::{Files, Inbox};
 use jiff::Timestamp;
 use optimiser::{Bus, Transmission};
 
@@ -85,11 +86,13 @@ pub struct Inputs {
 impl Inputs {
     /// Reads a scheduler's folder, or a fleet's, once.
     pub fn read(folder: &Path) -> anyhow::Result<Arc<Self>> {
-        let snapshot = Inbox::glance(folder, None, InputReader::default()).snapshot();
-        let refusal = snapshot.refused.values().next().cloned();
-        refusal
-            .map_or(snapshot.value.clone(), Err)
-            .map_err(anyhow::Error::msg)
+        let inputs = Self::parse(&folder::read(folder)?, None).map_err(anyhow::Error::msg)?;
+        let reader = InputReader::default();
+        (FILES
+            .iter()
+            .try_for_each(|it| reader.admit(it, &inputs, None)))
+        .map_err(anyhow::Error::msg)?;
+        Ok(inputs.into())
     }
 
     /// Reads a folder, and an edited copy whose case must not have moved the lists' rows.

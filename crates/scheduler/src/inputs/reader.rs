@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use inbox::{Absence, Files, Reader};
+use documents::{Files, Reader};
 use jiff::Timestamp;
 use protocol::calls::MAX_MESSAGE_BYTES;
 
 use super::profiles::LOAD;
-use super::{CASE, CONTINGENCIES, FILES, INTERFACES, Inputs, LOADS, OUTAGES, PROFILES, UNITS};
+use super::{CASE, INTERFACES, Inputs, LOADS, PROFILES, UNITS};
 use crate::alarms::{Alarm, some_of};
 
 /// The files that change together go to the registry in one message.
@@ -99,33 +99,6 @@ impl InputReader {
 
 impl Reader for InputReader {
     type Value = Inputs;
-
-    fn names(&self, _: &Files) -> Vec<String> {
-        FILES.map(String::from).to_vec()
-    }
-
-    fn absence(&self, name: &str) -> Absence {
-        match name {
-            CASE | INTERFACES => Absence::Mistaken,
-            _ => Absence::Meaningful,
-        }
-    }
-
-    fn is_misnamed(&self, name: &str, other: &str, _: bool) -> bool {
-        inbox::is_alike(name, other)
-            || name == CONTINGENCIES && inbox::is_alike("contingency.csv", other)
-    }
-
-    fn subject(&self, name: &str) -> &'static [&'static str] {
-        match name {
-            INTERFACES => &["area"],
-            OUTAGES => &["element", "row", "from"],
-            LOADS => &["bus"],
-            UNITS => &["generator"],
-            CONTINGENCIES => &["contingency", "element", "row"],
-            _ => &[],
-        }
-    }
 
     fn admit(&self, name: &str, inputs: &Inputs, before: Option<&Inputs>) -> Result<(), String> {
         let shares = |it: &Inputs| it.check_shares(self.start);

@@ -1,6 +1,6 @@
 mod lists;
 
-use inbox::{File, Reader};
+use documents::{File, Reader};
 
 use super::*;
 
@@ -24,7 +24,7 @@ fn an_outage_above_the_header_is_refused_and_a_title_is_not() {
 }
 
 #[test]
-fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
+fn any_refused_file_leaves_the_same_inputs_in_force() {
     let good = [
         (CASE, GRID),
         (INTERFACES, "area,bus\na,2"),
@@ -38,22 +38,14 @@ fn a_restart_after_any_refused_file_finds_the_same_inputs_in_force() {
     let start = "2027-06-01T12:00:00Z".parse().unwrap();
     for (name, text) in good {
         let mistyped = format!("{text}\noops,(");
-        for bad in [Some(&*mistyped), Some(""), Some("\0\0\0"), None] {
-            let [folder, state, lost] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-            let path = |name| folder.path().join(name);
-            let open = |state: &tempfile::TempDir| {
-                Inbox::open(folder.path(), state.path(), InputReader::default())
-            };
-            for (name, text) in good {
-                std::fs::write(path(name), text).unwrap();
-            }
-            open(&state).sync().unwrap();
-            std::fs::remove_file(path(name)).unwrap();
-            if let Some(bad) = bad {
-                std::fs::write(path(name), bad).unwrap();
-                assert!(open(&lost).snapshot().value.is_err(), "{name}: {bad}");
-            }
-            let snapshot = open(&state).snapshot();
+        for bad in [&*mistyped, "", "\0\0\0"] {
+            let file = |(name, text): (&str, &str)| (name.into(), undated(&text.as_bytes().into()));
+            let (reader, mut files) = (InputReader::default(), Files::from(good.map(file)));
+            let old =
+                documents::Snapshot::of(files.clone(), reader.parse(&files, None).map(Into::into));
+            files.extend([file((name, bad))]);
+            assert!(reader.parse(&files, None).is_err(), "{name}: {bad}");
+            let snapshot = documents::accept(&reader, &files, |_| true, &old);
             assert_eq!(Vec::from_iter(snapshot.refused.keys()), [name]);
             let inputs = snapshot.value.clone().unwrap();
             let outlook = inputs.outlooks(start, 1).unwrap().remove(0);
@@ -290,13 +282,13 @@ fn so_is_any_list_with_a_column_that_may_say_whether_or_how_much_a_row_counts() 
 fn a_list_that_follows_a_refused_case_waits_for_it_and_no_other_does() {
     let weak = |branch: &str, mva| branch.replace("0.1 0 90", &format!("0.3 0 {mva}"));
     let first = files(&[&weak(TO_TWO, 60), TO_THREE], "a,2", "branch,bus:1-2,,");
-    let old = inbox::Snapshot::of(first.clone(), reader().parse(&first, None).map(Into::into));
+    let old = documents::Snapshot::of(first.clone(), reader().parse(&first, None).map(Into::into));
     for (area, outages, waiting) in [
         ("a,3", "branch,bus:1-3,,", &[INTERFACES, OUTAGES, CASE][..]),
         ("a,1", "branch,bus:1-2,,\ngenerator,1,,", &[CASE]),
     ] {
         let next = files(&[&weak(TO_THREE, 0), TO_TWO], area, outages);
-        let refused = inbox::accept(&reader(), &next, &old).refused;
+        let refused = documents::accept(&reader(), &next, |_| true, &old).refused;
         assert!(refused.keys().eq(waiting), "{refused:?}");
     }
 }

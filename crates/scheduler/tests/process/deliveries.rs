@@ -1,8 +1,12 @@
 //! Two schedulers, each with a folder of its own.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
+use std::time::Duration;
 
+use disk::{Format, RealDisk};
+use documents::{Answer, Holdings};
 use protocol::calls::Ping;
 use summary::Digest;
 
@@ -16,10 +20,10 @@ fn outage(row: u32) -> String {
 
 /// Returns the addresses of its API and its `/health`.
 fn start_apart(rig: &Rig) -> [SocketAddr; 2] {
-    let (folder, [api, health]) = (rig.path("other"), [(); 2].map(|()| free_address()));
-    fs::create_dir_all(&folder).unwrap();
+    let [api, health] = [(); 2].map(|()| free_address());
+    fs::create_dir_all(rig.inputs("two")).unwrap();
     rig.scheduler("two", |config| {
-        (config.folder, config.listen, config.metrics) = (folder, Some(api), Some(health));
+        (config.listen, config.metrics) = (Some(api), Some(health));
     });
     [api, health]
 }
@@ -74,19 +78,17 @@ async fn the_standby_solves_ahead_as_well() {
 #[tokio::test]
 async fn a_new_machines_copy_of_an_unknown_folder_raises_an_alarm_and_undoes_nothing() {
     let rig = with_one_scheduler().await;
-    // Clocks are compared only as closely as answers are quick.
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-    fs::create_dir(rig.path("other")).unwrap();
+    fs::create_dir(rig.inputs("two")).unwrap();
     for name in ["transmission.m", "interfaces.csv"] {
-        fs::copy(rig.path(name), rig.path("other").join(name)).unwrap();
+        fs::copy(rig.path(name), rig.inputs("two").join(name)).unwrap();
     }
-    fs::write(rig.path("other").join(OUTAGES), outage(3)).unwrap();
+    fs::write(rig.inputs("two").join(OUTAGES), outage(3)).unwrap();
     let [_, health] = start_apart(&rig);
     let (admin, area) = (rig.client("admin:admin"), rig.client("area:a"));
     let alarm =
         eventually(async || admin.call(Ping {}).await.unwrap().scheduler_alarms.pop()).await;
     assert!(
-        alarm.starts_with("two: outages.csv: the one here may be an old copy"),
+        alarm.starts_with("two: outages.csv: a plain name in the folder is not taken"),
         "{alarm}"
     );
     assert!(
@@ -104,16 +106,84 @@ async fn a_new_machines_copy_of_an_unknown_folder_raises_an_alarm_and_undoes_not
     );
     assert!(inputs.files["profiles.csv"].digest.is_some());
 
-    fs::write(rig.path("other/draft"), outage(3)).unwrap();
-    fs::rename(rig.path("other/draft"), rig.path("other").join(OUTAGES)).unwrap();
-    let inputs = admin.watch_inputs(inputs.version).await.unwrap();
-    assert_eq!(
-        inputs.files[OUTAGES].digest,
-        Some(Digest::of(outage(3).as_bytes()))
+    let (folder, files) = (
+        rig.inputs("two"),
+        [(OUTAGES.into(), outage(3).as_bytes().into())],
     );
-    fs::remove_file(rig.path("other").join(OUTAGES)).unwrap();
-    let inputs = admin.watch_inputs(inputs.version).await.unwrap();
-    assert_eq!(inputs.files[OUTAGES].digest, None);
+    let deliver = move || documents::deliver(&RealDisk::open(folder)?, &files);
+    let answers = tokio::task::spawn_blocking(deliver).await.unwrap().unwrap();
+    assert_eq!(answers[0].1, Answer::Accepted);
+    assert_eq!(in_force(&rig, OUTAGES).await, outage(3));
+}
+
+async fn in_force(rig: &Rig, file: &str) -> String {
+    let admin = rig.client("admin:admin");
+    let files = admin.fetch_inputs(&admin.inputs().await.unwrap()).await;
+    String::from_utf8(files.unwrap()[file].to_vec()).unwrap()
+}
+
+async fn says(health: SocketAddr, text: &str) {
+    eventually(async || {
+        http(health, "GET /health", "", "")
+            .await
+            .contains(text)
+            .then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_highest_revision_stands_whichever_scheduler_had_it() {
+    let rig = with_one_scheduler().await;
+    let [api, health] = start_apart(&rig);
+    let token = rig.text("two/api-token").await;
+    let put = async |name: &str, row| {
+        http(api, &format!("PUT /inputs/{name}"), &token, &outage(row)).await
+    };
+    for (name, row) in [("outages@5.csv", 1), ("outages@7.csv", 3)] {
+        rig.drop_in("one", name, &outage(row));
+        assert_eq!(rig.ack("one", name).await, "200 accepted\n");
+    }
+    for (name, row, code) in [
+        ("outages@5.csv", 1, " 200 "),
+        ("outages@7.csv", 3, " 200 "),
+        ("outages@7.csv", 4, " 409 "),
+        ("outages@6.csv", 4, " 409 "),
+        ("Outages@8.csv", 4, " 422 "),
+    ] {
+        let said = put(name, row).await;
+        assert!(said.contains(code), "{name}: {said}");
+    }
+    rig.drop_in("two", "outages@4.csv", &outage(4));
+    assert!(rig.ack("two", "outages@4.csv").await.starts_with("409"));
+    says(health, "revision 7 from").await;
+    assert_eq!(in_force(&rig, OUTAGES).await, outage(3));
+
+    // A correction is above the feed's last, and below its next.
+    assert!(put(OUTAGES, 4).await.contains(" 200 "));
+    assert_eq!(in_force(&rig, OUTAGES).await, outage(4));
+    rig.drop_in("one", "outages@8.csv", &outage(1));
+    assert_eq!(rig.ack("one", "outages@8.csv").await, "200 accepted\n");
+    assert_eq!(in_force(&rig, OUTAGES).await, outage(1));
+    says(health, " 200 ").await;
+}
+
+#[tokio::test]
+async fn a_backlog_goes_in_order_past_an_invalid_document() {
+    let rig = with_one_scheduler().await;
+    let rows = [1, 99, 3, 4];
+    let names = [8, 9, 10, 11].map(|it| format!("outages@{it}.csv"));
+    (names.iter().zip(rows)).for_each(|(name, row)| rig.drop_in("two", name, &outage(row)));
+    let [_, health] = start_apart(&rig);
+    for (name, code) in names.iter().zip(["200", "422", "200", "200"]) {
+        eventually(async || (!rig.ack("two", name).await.starts_with("202")).then_some(())).await;
+        assert!(rig.ack("two", name).await.starts_with(code), "{name}");
+    }
+    assert_eq!(in_force(&rig, OUTAGES).await, outage(4));
+    says(health, " 200 ").await;
+    let disk = RealDisk::open(rig.inputs("two")).unwrap();
+    eventually(async || (Holdings::read(&disk).unwrap().documents().count() == 1).then_some(()))
+        .await;
 }
 
 #[tokio::test]
@@ -133,8 +203,7 @@ async fn outages_that_came_before_a_case_that_moves_their_rows_are_refused() {
     };
     let changes = [("transmission.m".into(), change)].into();
     admin.deliver_inputs(first, changes).await.unwrap();
-    fs::write(rig.path("draft"), outage(1)).unwrap();
-    fs::rename(rig.path("draft"), rig.path(OUTAGES)).unwrap();
+    rig.deliver(OUTAGES, &outage(1));
     eventually(async || {
         assert!(!admin.inputs().await.unwrap().files.contains_key(OUTAGES));
         let said = http(health, "GET /health", "", "").await;
@@ -144,42 +213,35 @@ async fn outages_that_came_before_a_case_that_moves_their_rows_are_refused() {
     .await;
 }
 
-/// Saves a folder's files with no receipts, as release 0.3.0 did.
-struct Keeper;
-
-impl inbox::Reader for Keeper {
-    type Value = ();
-
-    fn names(&self, _: &inbox::Files) -> Vec<String> {
-        let names = ["transmission.m", "interfaces.csv", "profiles.csv", OUTAGES];
-        names.map(String::from).into()
-    }
-
-    fn absence(&self, _: &str) -> inbox::Absence {
-        inbox::Absence::Mistaken
-    }
-
-    fn parse(&self, _: &inbox::Files, _: Option<(&inbox::Files, &())>) -> Result<(), String> {
-        Ok(())
-    }
+/// Saves the rig's files as release 0.3.0 did, with no receipts.
+fn save_as_in_force(rig: &Rig) {
+    // Each file is the first kind of contents, its bytes, and its date.
+    let read = |name| {
+        (
+            name,
+            (0_u32, fs::read(rig.path(name)).unwrap(), Duration::ZERO),
+        )
+    };
+    let index =
+        BTreeMap::from(["transmission.m", "interfaces.csv", "profiles.csv", OUTAGES].map(read));
+    let (name, disk) = (
+        "inputs in force",
+        RealDisk::open(rig.path("one/in-force")).unwrap(),
+    );
+    Format { name, version: 1 }
+        .save(&disk, "index", &index)
+        .unwrap();
 }
 
 #[tokio::test]
 async fn with_an_empty_registry_a_case_that_moves_an_outage_is_judged_by_the_saved_files() {
     let (rig, health) = (Rig::new().await, free_address());
     fs::write(rig.path(OUTAGES), outage(2)).unwrap();
-    fs::create_dir(rig.path("one")).unwrap();
-    inbox::Inbox::open(&rig.path(""), &rig.path("one"), Keeper)
-        .sync()
-        .unwrap();
-    let deliver = |text: &str| {
-        fs::write(rig.path("draft"), text).unwrap();
-        fs::rename(rig.path("draft"), rig.path("transmission.m")).unwrap();
-    };
+    save_as_in_force(&rig);
     let right = rig.text("transmission.m").await;
     let mut case = grid::matpower::Case::parse("", right.as_bytes()).unwrap();
     case.generators.rotate_left(1);
-    deliver(&case.to_text("turned"));
+    rig.deliver("transmission.m", &case.to_text("turned"));
 
     rig.scheduler("one", |config| config.metrics = Some(health));
     let first = rig.client("admin:admin").watch_inputs(0).await.unwrap();
@@ -187,13 +249,27 @@ async fn with_an_empty_registry_a_case_that_moves_an_outage_is_judged_by_the_sav
         first.files["transmission.m"].digest,
         Some(Digest::of(right.as_bytes()))
     );
-    let says = async |text: &str| {
-        let said = http(health, "GET /health", "", "").await;
-        said.contains(text).then_some(())
-    };
-    eventually(async || says("it would move an outage").await).await;
-    deliver(&right);
-    eventually(async || says(" 200 ").await).await;
+    says(health, "transmission.m: a plain name").await;
+    assert_eq!(in_force(&rig, "transmission.m").await, right);
+    fs::remove_file(rig.inputs("one").join("transmission.m")).unwrap();
+    says(health, " 200 ").await;
+}
+
+#[tokio::test]
+async fn a_list_that_came_during_the_stop_for_an_upgrade_is_delivered() {
+    let rig = Rig::new().await;
+    rig.deliver(OUTAGES, &outage(2));
+    rig.scheduler("two", |_| {});
+    let (admin, health) = (rig.client("admin:admin"), free_address());
+    let first = admin.watch_inputs(0).await.unwrap().version;
+    save_as_in_force(&rig);
+    rig.deliver(OUTAGES, &outage(3));
+    rig.scheduler("one", |config| config.metrics = Some(health));
+    admin.watch_inputs(first).await.unwrap();
+    assert_eq!(in_force(&rig, OUTAGES).await, outage(3));
+    eventually(async || (!rig.path("one/in-force").exists()).then_some(())).await;
+    assert!(!rig.inputs("one").join(OUTAGES).exists());
+    says(health, " 200 ").await;
 }
 
 #[tokio::test]

@@ -102,12 +102,9 @@ async fn a_schedules_outputs_do_not_depend_on_later_inputs() {
         START + PERIOD,
         START + PERIOD * 2
     );
-    std::fs::write(rig.path("profiles.csv"), forecast).unwrap();
-    std::fs::write(
-        rig.path("outages.csv"),
-        "element,row,from,until\ngenerator,1,,\n",
-    )
-    .unwrap();
+    rig.deliver("profiles.csv", &forecast);
+    rig.deliver("outages.csv", "element,row,from,until\ngenerator,1,,\n");
+    assert_eq!(rig.ack("one", "outages@2.csv").await, "200 accepted\n");
     rig.scheduler("two", |_| {});
     assert_eq!(rig.text("two/schedule.json").await, first);
 

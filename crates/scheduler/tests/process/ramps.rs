@@ -1,7 +1,5 @@
 //! Ramps from one cycle into the next.
 
-use std::fs;
-
 use grid::matpower::Case;
 use serde_json::Value;
 use summary::PERIOD;
@@ -19,17 +17,11 @@ pub async fn publish(rig: &Rig, cycle: u64) -> Value {
     .await
 }
 
-pub fn deliver(rig: &Rig, name: &str, text: &str) {
-    fs::write(rig.path("draft"), text).unwrap();
-    fs::rename(rig.path("draft"), rig.path(name)).unwrap();
-}
-
 #[track_caller]
 /// It covers several cycles.
 pub fn deliver_flat_load(rig: &Rig) {
     let rows = (0..8).map(|index| format!("{},1\n", START + PERIOD * index));
-    deliver(
-        rig,
+    rig.deliver(
         "profiles.csv",
         &format!("time,load\n{}", String::from_iter(rows)),
     );
@@ -43,14 +35,14 @@ fn assert_near(found: &Value, mw: f64) {
 async fn a_plant_ramps_from_its_meter_and_then_from_what_was_published_in_whichever_row() {
     let rig = Rig::new().await;
     deliver_flat_load(&rig);
-    deliver(&rig, "units.csv", UNITS);
+    rig.deliver("units.csv", UNITS);
     let meter = |period, mw| {
         format!(
             "time,generator,p_mw\n{},bus:1,{mw}\n",
             START + PERIOD * period
         )
     };
-    deliver(&rig, "meter.csv", &meter(-1, 3));
+    rig.deliver("meter.csv", &meter(-1, 3));
     rig.scheduler("one", |_| {});
     let first = publish(&rig, 1).await;
     assert_near(&first["generators"][0]["p_mw"][0], 5.0);
@@ -63,10 +55,10 @@ async fn a_plant_ramps_from_its_meter_and_then_from_what_was_published_in_whiche
 
     let mut case = Case::parse("", rig.text("transmission.m").await.as_bytes()).unwrap();
     case.generators.rotate_right(1);
-    deliver(&rig, "transmission.m", &case.to_text("rotated"));
+    rig.deliver("transmission.m", &case.to_text("rotated"));
     assert_near(&publish(&rig, 2).await["generators"][1]["p_mw"][0], 7.0);
 
-    deliver(&rig, "meter.csv", &meter(1, -10));
+    rig.deliver("meter.csv", &meter(1, -10));
     let third = publish(&rig, 3).await;
     assert_near(&third["costs"]["ramp_excess_mw"], 8.0);
     assert!(

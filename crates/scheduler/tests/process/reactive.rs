@@ -1,6 +1,6 @@
 //! The study with limits on Q, which follows publication.
 
-use crate::ramps::{deliver, publish};
+use crate::ramps::publish;
 use crate::rig::{Rig, eventually};
 
 /// Two lines feed 110 MW. After one trips, its plant has too little Q to hold the far bus.
@@ -13,10 +13,9 @@ mpc.gencost = [2 0 0 2 20 0; 2 0 0 2 30 0];";
 #[tokio::test]
 async fn what_limits_on_q_would_add_is_written_by_both_schedulers_and_raises_an_alarm() {
     let rig = Rig::new().await;
-    deliver(&rig, "transmission.m", CASE);
-    deliver(&rig, "interfaces.csv", "area,bus\na,7\nb,7\nc,7\n");
-    deliver(
-        &rig,
+    rig.deliver("transmission.m", CASE);
+    rig.deliver("interfaces.csv", "area,bus\na,7\nb,7\nc,7\n");
+    rig.deliver(
         "contingencies.csv",
         "contingency,element,row\nstrong,branch,1\nweak,branch,2\n",
     );

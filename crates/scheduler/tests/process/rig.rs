@@ -2,9 +2,11 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use flexgate_scheduler::Config;
+use documents::{Name, Revision};
+use flexgate_scheduler::{Config, FILES};
 use jiff::Timestamp;
 use ledger::{Begin, Ended, Enrol, Fallback, Settings, Terms};
 use protocol::calls::Form;
@@ -25,6 +27,7 @@ pub struct Rig {
     folder: TempDir,
     authority: Authority,
     address: SocketAddr,
+    revision: AtomicU64,
 }
 
 impl Rig {
@@ -36,6 +39,7 @@ impl Rig {
             folder,
             authority,
             address: free_address(),
+            revision: 1.into(),
         };
         let config = registry::Config {
             id: 1,
@@ -103,10 +107,41 @@ impl Rig {
         self.folder.path().join(name)
     }
 
+    /// A scheduler's input folder. Unless a test has made it, it starts with the rig's own files.
+    pub fn inputs(&self, scheduler: &str) -> PathBuf {
+        self.path(&format!("{scheduler}-inputs"))
+    }
+
+    /// Writes a document in a scheduler's folder, and its marker.
+    pub fn drop_in(&self, scheduler: &str, name: &str, text: &str) {
+        let folder = self.inputs(scheduler);
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::write(folder.join(name), text).unwrap();
+        std::fs::write(folder.join(format!("{name}.ready")), "").unwrap();
+    }
+
+    pub async fn ack(&self, scheduler: &str, name: &str) -> String {
+        self.text(&format!("{scheduler}-inputs/{name}.ack")).await
+    }
+
+    /// Replaces one of the rig's files, and delivers it to the scheduler `one` if that has started.
+    pub fn deliver(&self, file: &str, text: &str) {
+        std::fs::write(self.path(file), text).unwrap();
+        if self.inputs("one").exists() {
+            let revision = Revision::numbered(self.revision.fetch_add(1, Relaxed));
+            self.drop_in("one", &Name::new(file, revision).to_string(), text);
+        }
+    }
+
     /// Runs a scheduler until the tests end. Its state and outputs are in a folder of its name.
     pub fn scheduler(&self, name: &str, adjust: impl FnOnce(&mut Config)) {
+        if std::fs::create_dir(self.inputs(name)).is_ok() {
+            for file in FILES.into_iter().filter(|it| self.path(it).exists()) {
+                std::fs::copy(self.path(file), self.inputs(name).join(file)).unwrap();
+            }
+        }
         let mut config = Config::new(
-            self.path(""),
+            self.inputs(name),
             self.path(name),
             self.connection(&format!("scheduler:{name}")),
         );

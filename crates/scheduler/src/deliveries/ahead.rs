@@ -56,3 +56,41 @@ impl Ahead {
         })
     }
 }
+
+#[test]
+fn a_list_that_went_ahead_of_a_refused_case_is_stranded_until_either_is_mended() {
+    use crate::inputs::tests::{TO_THREE, TO_TWO, files};
+    const INTERFACES: &str = "interfaces.csv";
+    let deliver = |ahead: &mut Ahead, old: &Arc<Shared>, name: &str, from: &documents::Files| {
+        let (mut version, mut files) = (old.version.clone(), old.set.files.clone());
+        version.version += 1;
+        let file = version.files.entry(name.into()).or_default();
+        (file.digest, file.version) = (
+            Some(summary::Digest::of(&from[name].bytes)),
+            version.version,
+        );
+        files.insert(name.into(), from[name].clone());
+        let value = crate::Inputs::parse(&files, None).map(Arc::new);
+        let set = documents::Snapshot::of(files, value);
+        let new = Arc::new(Shared { version, set });
+        ahead.follow(old, &new);
+        new
+    };
+    let weak = |branch: &str, mva| branch.replace("0.1 0 90", &format!("0.3 0 {mva}"));
+    let first = files(&[&weak(TO_TWO, 60), TO_THREE], "a,2", "");
+    for (area, cure) in [("a,3", CASE), ("a,3", INTERFACES), ("a,1", CASE)] {
+        let next = |mva| files(&[&weak(TO_THREE, mva), TO_TWO], area, "");
+        let (mut ahead, version) = (Ahead::default(), ledger::Inputs::default());
+        let set = documents::Snapshot::of(first.clone(), Err(String::new()));
+        let mut now = Arc::new(Shared { version, set });
+        for (name, from) in [(INTERFACES, &first), (CASE, &first), (INTERFACES, &next(0))] {
+            now = deliver(&mut ahead, &now, name, from);
+        }
+        let stranded = ahead.meant_for(&next(0)[CASE].bytes, &now);
+        ahead.stranded.extend(stranded);
+        assert_eq!(ahead.alarms().count(), usize::from(area == "a,3"));
+        let mended = if cure == CASE { &next(60) } else { &first };
+        deliver(&mut ahead, &now, cure, mended);
+        assert_eq!(ahead.alarms().count(), 0);
+    }
+}

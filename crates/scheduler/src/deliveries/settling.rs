@@ -1,0 +1,201 @@
+//! Takes the documents that are due to the registry.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use documents::{Document, Holdings, Id, Revision, read_plain};
+use jiff::{SignedDuration, Timestamp};
+use ledger::Rule;
+use protocol::calls::FileChange;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout};
+
+use super::desk::{system_time, timestamp};
+use super::offers::{Offers, Round};
+use super::{DISK_PATIENCE, Deliveries, HISTORY_PATIENCE, Shared};
+use crate::Inputs;
+use crate::inputs::{CASE, FILES, InputReader, LISTS};
+
+/// A file that is dated this far ahead had a wrong clock, which must not pass to the next.
+const FAR_AHEAD: SignedDuration = SignedDuration::from_mins(1);
+
+/// What was last found not to fit, which isn't read again until one of these changes.
+#[derive(PartialEq)]
+pub struct Tried {
+    version: ledger::Inputs,
+    reader: InputReader,
+    offers: Vec<Id>,
+}
+
+impl Deliveries {
+    /// Returns once the registry has every document that was due and fits. It leaves those that come
+    /// meanwhile to the next turn, since a busy feed always has another.
+    pub(super) async fn settle(&self, until: Instant) -> anyhow::Result<Arc<Shared>> {
+        let (mut tried, desk) = (self.turn.lock().await, &self.desk);
+        let holdings = desk.kept.holdings();
+        let has_read_plain = self.read_first().await.unwrap_or(false);
+        loop {
+            let shared = desk.refresh().await?;
+            let mut changes = self.undoing(&shared).await;
+            if changes.is_empty() {
+                changes = desk.returning(&shared).await?;
+            }
+            let (is_sound, mut taken) = (changes.is_empty(), Vec::new());
+            if is_sound {
+                taken = self.due(&holdings, &shared, &mut tried).await?;
+                changes = BTreeMap::from_iter(taken.iter().map(|it| self.change(it, &shared)));
+            }
+            if changes.is_empty() {
+                if has_read_plain && shared.version.version > 0 {
+                    desk.state().first.finish(&shared.version);
+                }
+                desk.judged.send_replace(());
+                return Ok(shared);
+            }
+            // However this ends, there is more to settle.
+            desk.changed.send_replace(());
+            let (previous, files) = (
+                shared.version.version,
+                Vec::from_iter(changes.keys().cloned()),
+            );
+            match desk.client.deliver_inputs(previous, changes).await {
+                Ok(()) => {
+                    tracing::info!(version = previous + 1, ?files, "saved new inputs");
+                    desk.state()
+                        .saved
+                        .extend(taken.into_iter().map(|it| it.id).filter(is_numbered));
+                }
+                Err(error) if matches!(error.rule(), Some(Rule::Overtaken | Rule::Revision)) => {
+                    if is_sound && until <= Instant::now() {
+                        return Ok(shared);
+                    }
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Reads the plain files, unless the first start is over. Gives whether it did.
+    pub(super) async fn read_first(&self) -> anyhow::Result<bool> {
+        let (kept, files) = (&self.desk.kept, FILES.map(String::from).into());
+        if self.desk.state().first.done.is_some() {
+            return Ok(false);
+        }
+        let read = read_plain(kept.disk(), files, system_time(self.desk.time_now()));
+        let plain = timeout(DISK_PATIENCE, read).await??;
+        self.desk.state().first.plain = plain;
+        Ok(true)
+    }
+
+    /// The documents of the next delivery. If there are none, it notes why the rest are refused.
+    async fn due(
+        &self,
+        holdings: &Holdings,
+        shared: &Arc<Shared>,
+        last: &mut Option<Tried>,
+    ) -> anyhow::Result<Vec<Document>> {
+        let offers = self.desk.offers(&shared.version);
+        let was_here = |it: &&Document| !is_numbered(&it.id) || holdings.knows(&it.id);
+        let mut offers = Offers::from_iter(offers.documents().filter(was_here).cloned());
+        let reader = self.desk.state().reader.clone();
+        let tried = Tried {
+            version: shared.version.clone(),
+            reader: reader.clone(),
+            offers: offers.documents().map(|it| it.id.clone()).collect(),
+        };
+        if last.take().is_some_and(|it| it == tried) {
+            *last = Some(tried);
+            return Ok(Vec::new());
+        }
+        let mut unchecked = Vec::new();
+        loop {
+            let (own, reader, base) = (offers.clone(), reader.clone(), shared.clone());
+            let round = spawn_blocking(move || own.next_round(&reader, &base.set)).await?;
+            self.desk.state().causes.extend(round.refused.clone());
+            let Some((id, cause)) = self.find_outdated_list(&round).await else {
+                if !round.taken.is_empty() {
+                    return Ok(round.taken);
+                }
+                break;
+            };
+            offers = Offers::from_iter(offers.documents().filter(|it| it.id != id).cloned());
+            match cause {
+                Some(cause) => drop(self.desk.state().causes.insert(id, cause)),
+                None => unchecked.push(id),
+            }
+        }
+        let desk = self.desk.clone();
+        spawn_blocking(move || offers.documents().for_each(|it| desk.strand(it))).await?;
+        let misfits = tried.offers.iter().filter(|it| !unchecked.contains(it));
+        self.desk.state().misfits = misfits.cloned().collect();
+        self.desk.state().unchecked = unchecked;
+        *last = Some(tried).filter(|_| self.desk.state().unchecked.is_empty());
+        Ok(Vec::new())
+    }
+
+    /// A list that came out of touch was written for the case of its own time. Gives one that means
+    /// other elements now, with the cause, or with none if the registry's history is out of reach.
+    async fn find_outdated_list(&self, round: &Round) -> Option<(Id, Option<String>)> {
+        let is_case = |it: &Document| it.id.name.file == CASE;
+        let inputs = round.set.value.as_ref().ok();
+        let inputs = inputs.filter(|_| !round.taken.iter().any(is_case))?;
+        for Document { id, arrived, .. } in &round.taken {
+            if !LISTS.iter().any(|it| it.0 == id.name.file) {
+                continue;
+            }
+            let search = timeout(
+                HISTORY_PATIENCE,
+                self.with_earlier_case(timestamp(*arrived)),
+            );
+            let Ok(Ok(then)) = search.await else {
+                return Some((id.clone(), None));
+            };
+            let check = |it: Arc<Inputs>| {
+                inputs
+                    .check_meant_for(&it, &id.name.file, &round.set.files)
+                    .err()
+            };
+            if let Some(cause) = then.and_then(check) {
+                return Some((id.clone(), Some(cause)));
+            }
+        }
+        None
+    }
+
+    /// The inputs that had the case of that time, if it has been replaced.
+    async fn with_earlier_case(&self, dated: Timestamp) -> anyhow::Result<Option<Arc<Inputs>>> {
+        let shared = self.shared();
+        let mut version = shared.version.clone();
+        while let Some(case) =
+            (version.files.get(CASE)).filter(|it| it.dated > dated && it.version > 1)
+        {
+            version = self.desk.client.inputs_at(case.version - 1).await?;
+        }
+        if version == shared.version {
+            return Ok(None);
+        }
+        Ok(self.desk.fetch(version, shared).await?.inputs().ok())
+    }
+
+    /// Its date follows that of the file which it replaces, so that a restore shows in both.
+    fn change(&self, document: &Document, shared: &Shared) -> (String, FileChange) {
+        let (name, now) = (&document.id.name, self.desk.time_now());
+        let standing = shared.version.files.get(&name.file).map(|it| it.dated);
+        let least = standing.filter(|it| it.duration_since(now) < FAR_AHEAD);
+        let least = least.map_or(Timestamp::MIN, |it| it + Duration::from_micros(1));
+        let change = FileChange {
+            content: Some(Bytes::from_owner(document.bytes.clone())),
+            revision: Some(name.revision)
+                .filter(|_| is_numbered(&document.id) || standing.is_none()),
+            dated: timestamp(document.arrived).max(least),
+        };
+        (name.file.clone(), change)
+    }
+}
+
+/// Otherwise it is a plain file of the first start.
+fn is_numbered(id: &Id) -> bool {
+    id.name.revision > Revision::FIRST
+}

@@ -1,0 +1,179 @@
+//! Keeps the store in step with what the registry has had. No schedule waits for this.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use documents::{Holdings, Id, Name};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::desk::{Desk, State, id_of};
+use super::{Deliveries, HISTORY_PATIENCE, MOST_LOOKED_BACK, first};
+use crate::alarms::Alarms;
+
+const CHECK_EVERY: Duration = Duration::from_secs(2);
+/// How many refused documents of a file wait for other files to change.
+const MOST_MISFITS: usize = 8;
+/// How many causes are kept for retries of documents that have gone.
+const MOST_CAUSES: usize = 256;
+
+impl Deliveries {
+    /// Finds out whether the registry ever had the documents that it can no longer take.
+    pub(super) async fn keep_judging_late(&self) -> Infallible {
+        let (desk, mut changed) = (&self.desk, self.changes());
+        loop {
+            let (shared, holdings) = (desk.shared(), desk.kept.holdings());
+            let mut late = BTreeMap::<_, Vec<_>>::new();
+            for id in holdings.documents().map(|it| &it.id) {
+                let state = desk.state();
+                let is_open = !state.is_saved(id, &holdings) && !state.passed.contains_key(id);
+                if is_open && state.is_late(id, &shared.version) {
+                    late.entry(&id.name.file).or_default().push(id);
+                }
+            }
+            for (file, ids) in late {
+                let search = desk.history_from(&ids[0].name, &shared.version);
+                let Ok(Ok(had)) = timeout(HISTORY_PATIENCE, search).await else {
+                    continue;
+                };
+                let version = shared.version.files.get(file).map_or(0, |it| it.version);
+                for id in ids {
+                    match had.contains(id) {
+                        true => _ = desk.state().saved.insert(id.clone()),
+                        false => _ = desk.state().passed.insert(id.clone(), version),
+                    }
+                }
+                desk.judged.send_replace(());
+            }
+            _ = timeout(CHECK_EVERY, changed.changed()).await;
+        }
+    }
+
+    pub(super) async fn keep_tidy(&self, alarms: &Alarms) -> Infallible {
+        let (mut judged, mut versions) = (self.desk.judged.subscribe(), BTreeMap::new());
+        loop {
+            for (name, file) in &self.shared().version.files {
+                if versions
+                    .insert(name.clone(), file.version)
+                    .is_some_and(|it| it != file.version)
+                {
+                    self.inlet.end_alarm(name);
+                }
+            }
+            match self.tidy().await {
+                Ok(()) => alarms.clear("state"),
+                Err(error) => alarms.fail("state", format!("the inputs can't be saved: {error}")),
+            }
+            _ = timeout(CHECK_EVERY, judged.changed()).await;
+        }
+    }
+
+    async fn tidy(&self) -> io::Result<()> {
+        let (desk, kept) = (self.desk.clone(), &self.desk.kept);
+        let stored = async {
+            let done = desk.state().first.done.clone();
+            if let Some(documents) = done.filter(|_| !kept.holdings().has_begun()) {
+                kept.mark_shared().await?;
+                kept.begin(documents).await?;
+                let (folder, state) = (self.folder.clone(), self.state.clone());
+                spawn_blocking(move || first::remove_earlier(&folder, &state)).await?;
+            }
+            let saved = desk.state().saved_of(&kept.holdings());
+            if !saved.is_empty() {
+                kept.accept(saved).await?;
+            }
+            let spent = desk.state().spent(&kept.holdings());
+            match spent.is_empty() {
+                true => io::Result::Ok(()),
+                false => kept.retire(spent).await,
+            }
+        };
+        let stored = stored.await;
+        desk.state().forget(&kept.holdings());
+        // After a restart, only the files that were last known show that these were overtaken.
+        let may_save = {
+            let state = desk.state();
+            !state.overtaken.iter().any(|it| state.could_stand(it))
+        };
+        match may_save {
+            true => stored.and(spawn_blocking(move || desk.lost.save()).await?),
+            false => stored,
+        }
+    }
+}
+
+impl Desk {
+    /// The ids that a file has had in the registry, back to the revision of this name.
+    pub async fn history_from(
+        &self,
+        name: &Name,
+        version: &ledger::Inputs,
+    ) -> anyhow::Result<BTreeSet<Id>> {
+        let (mut had, mut next) = (BTreeSet::new(), version.files.get(&name.file).cloned());
+        for _ in 0..MOST_LOOKED_BACK {
+            let Some(file) = next.take() else { break };
+            had.extend(id_of(&name.file, &file));
+            if file.revision > name.revision && file.version > 1 {
+                let mut earlier = self.client.inputs_at(file.version - 1).await?;
+                next = earlier.files.remove(&name.file);
+            }
+        }
+        Ok(had)
+    }
+}
+
+impl State {
+    fn saved_of(&self, holdings: &Holdings) -> Vec<Id> {
+        let ids = holdings.documents().map(|it| it.id.clone());
+        (ids.filter(|it| !holdings.is_accepted(it) && self.is_saved(it, holdings))).collect()
+    }
+
+    /// Each file's last accepted document stays, for offline commands and an emptied registry. One
+    /// that came too late stays until its file next changes, so that its alarm outlasts a restart.
+    fn spent(&self, holdings: &Holdings) -> Vec<Id> {
+        let (mut spent, mut misfits) = (Vec::new(), BTreeMap::<_, usize>::new());
+        for id in holdings.documents().rev().map(|it| &it.id) {
+            let standing = self.shared.version.files.get(&id.name.file);
+            let is_spent = match self.passed.get(id) {
+                _ if holdings.is_accepted(id) => holdings.is_passed(&id.name),
+                Some(_) if self.causes.contains_key(id) || self.could_stand(id) => true,
+                Some(version) => standing.is_some_and(|it| it.version != *version),
+                None if self.misfits.contains(id) => {
+                    let count = misfits.entry(&id.name.file).or_default();
+                    *count += 1;
+                    *count > MOST_MISFITS
+                }
+                None => false,
+            };
+            spent.extend(is_spent.then(|| id.clone()));
+        }
+        spent
+    }
+
+    /// Whether the registry would take it.
+    fn could_stand(&self, id: &Id) -> bool {
+        let standing = self.shared.version.files.get(&id.name.file);
+        standing.is_none_or(|it| it.revision < id.name.revision)
+    }
+
+    fn forget(&mut self, holdings: &Holdings) {
+        let is_held = |id: &Id| holdings.get(id).is_some();
+        self.saved
+            .retain(|it| !holdings.is_accepted(it) && !holdings.is_retired(it));
+        self.overtaken
+            .retain(|it| is_held(it) && !holdings.is_accepted(it));
+        self.misfits.retain(is_held);
+        let files = &self.shared.version.files;
+        (self.passed).retain(|id, version| {
+            is_held(id)
+                || files
+                    .get(&id.name.file)
+                    .is_some_and(|it| it.version == *version)
+        });
+        if self.causes.len() > MOST_CAUSES {
+            self.causes.retain(|it, _| is_held(it));
+        }
+    }
+}
