@@ -39,7 +39,7 @@ pub use enrolment::{first_fallback, limits, terms};
 pub use operator::{CONFIG, areas_in, configs_at, run_all};
 pub use os::SOLVER_THREAD;
 use station::{Remote, Share, Station, Surroundings};
-pub use station::{files_in_force, telecontrol, with_lists};
+pub use station::{files_in_force, read_area, read_files, read_in_force, telecontrol, with_lists};
 pub use status::{Alarm, Reported, Saved, Status, status_path};
 pub use turns::pass_over;
 

@@ -1,8 +1,9 @@
 //! Reading a role's config file.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 pub fn read<T: DeserializeOwned>(file: &Path) -> anyhow::Result<T> {
@@ -16,4 +17,13 @@ pub fn enter<T: DeserializeOwned>(file: &Path) -> anyhow::Result<T> {
     let enter = || std::env::set_current_dir(std::path::absolute(file)?.with_file_name(""));
     enter().with_context(|| file.display().to_string())?;
     Ok(config)
+}
+
+/// The input folder that an area's or a scheduler's config names.
+pub fn input_folder(file: &Path) -> anyhow::Result<PathBuf> {
+    #[derive(Deserialize)]
+    struct Config {
+        folder: PathBuf,
+    }
+    Ok(file.with_file_name("").join(read::<Config>(file)?.folder))
 }

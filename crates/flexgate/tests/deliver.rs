@@ -1,4 +1,4 @@
-//! `flexgate deliver` at a folder whose process is stopped.
+//! `flexgate deliver` and the offline commands, at a folder whose process is stopped.
 
 use std::fs;
 use std::path::Path;
@@ -61,4 +61,57 @@ async fn one_of_several_copies_needs_a_free_number() {
         let (is_done, said) = deliver(folder.path(), "id\na\n", options);
         assert!(is_done == expected.0 && said.contains(expected.1), "{said}");
     }
+}
+
+#[tokio::test]
+async fn offline_commands_read_a_folder_that_an_area_has_run_on() {
+    let root = tempfile::tempdir().unwrap();
+    let run = |words: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_flexgate"));
+        let output = command
+            .args(words.split(' '))
+            .current_dir(&root)
+            .output()
+            .unwrap();
+        (
+            output.status.success(),
+            String::from_utf8(output.stdout).unwrap(),
+        )
+    };
+    assert!(run("generate --areas 2 --seed 1 --out fleet").0);
+    let (folder, validate) = (
+        root.path().join("fleet/areas/a001"),
+        "validate fleet/areas/a001",
+    );
+    let (plain, devices) = (run(validate), fs::read(folder.join("devices.csv")).unwrap());
+    let kept = Kept::open(Arc::new(RealDisk::open(&folder).unwrap()))
+        .await
+        .unwrap();
+    let first = documents::read_plain(
+        kept.disk(),
+        kept.disk().list("").unwrap(),
+        SystemTime::now(),
+    );
+    kept.begin(first.await.unwrap()).await.unwrap();
+    assert!(plain.0 && !folder.join("area.toml").exists());
+    assert_eq!(run(validate), plain);
+
+    fs::write(
+        root.path().join("config.toml"),
+        "folder = 'fleet/areas/a001'",
+    )
+    .unwrap();
+    assert!(
+        run("inputs --config config.toml --out copy")
+            .1
+            .contains("devices@0.csv")
+    );
+    assert_eq!(
+        fs::read(root.path().join("copy/devices.csv")).unwrap(),
+        devices
+    );
+    assert_eq!(run("validate copy"), plain);
+
+    fs::write(folder.join("outages.csv"), "id\nno-such-device\n").unwrap();
+    assert!(!run(validate).0);
 }

@@ -35,7 +35,7 @@ use tokio::sync::{Notify, watch};
 pub use clock::Now;
 pub(crate) use exit::{Share, outputs_folder, stop_early};
 use inputs::{Current, Horizon};
-pub use inputs::{files_in_force, with_lists};
+pub use inputs::{files_in_force, read_area, read_files, read_in_force, with_lists};
 use intake::Intake;
 pub(crate) use outputs::HEADER;
 use outputs::{Output, Seal};

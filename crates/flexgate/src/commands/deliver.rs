@@ -8,7 +8,6 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use disk::RealDisk;
 use documents::{Answer, Holdings, KEPT, Name, Revision, check_size};
-use serde::Deserialize;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -55,10 +54,6 @@ pub fn run(args: Args) -> Result<()> {
 
 impl Args {
     fn folder(&self) -> Result<PathBuf> {
-        #[derive(Deserialize)]
-        struct Config {
-            folder: PathBuf,
-        }
         let beside = std::path::absolute(&self.files[0])?.with_file_name("");
         let config = match (&self.to, &self.config) {
             (Some(folder), _) => return Ok(folder.clone()),
@@ -66,9 +61,7 @@ impl Args {
             _ if beside.join(KEPT).is_dir() => return Ok(beside),
             _ => Path::new("config.toml"),
         };
-        let read = crate::config::read(config).context("name its config with --config");
-        let Config { folder } = read?;
-        Ok(config.with_file_name("").join(folder))
+        crate::config::input_folder(config).context("name its config with --config")
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anstream::println;
 use anyhow::{Result, ensure};
-use grid::{Area, Conditions, Day};
+use grid::{Conditions, Day};
 use ledger::{AreaView, Event, EventKind, Standing, Verdict};
 use protocol::{Client, Span};
 use summariser::{Settings, WarmStart};
@@ -42,7 +42,7 @@ pub fn run(args: Args) -> Result<()> {
     // An area's folder often has the area's name.
     let asks_cluster = args.cluster.is_named() || args.cycle.is_some();
     if folder.is_dir() && (!asks_cluster || args.summary.is_some()) {
-        let area = Area::read(folder)?;
+        let area = area::read_area(folder)?;
         let summary = args
             .summary
             .map(|it| saved::read_summary(&it.join(saved::SUMMARY)));

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 
 use anstream::println;
-use grid::{Area, AreaFiles, Conditions};
+use grid::{Area, Conditions};
 use jiff::Timestamp;
 use summariser::{Settings, WarmStart, summarise};
 use summary::Quality;
@@ -49,7 +49,7 @@ pub fn default_threads() -> usize {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let files = AreaFiles::read(&args.area)?;
+    let files = area::read_files(&args.area)?;
     let area = Area::parse(&files)?;
     let start = args.start.unwrap_or(area.forecast.start);
     let conditions = area::with_lists(&args.area, Conditions::new(start, args.periods))?;

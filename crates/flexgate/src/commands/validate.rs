@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anstream::print;
-use grid::{Area, Conditions, Problem};
+use grid::{Conditions, Problem};
 use jiff::Timestamp;
 
 pub(super) const DAY: usize = 96;
@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let area = Area::read(&args.area)?;
+    let area = area::read_area(&args.area)?;
     let start = args.start.unwrap_or(area.forecast.start);
     let available = area.forecast.periods - area.forecast.rows(start, 1)?.start;
     let conditions = Conditions::new(start, args.periods.unwrap_or(available.min(DAY)));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use grid::{Area, Elements, Kind};
+use grid::{Elements, Kind};
 
 use super::{Input, Point, Signal};
 
@@ -17,7 +17,7 @@ pub struct Names {
 
 impl Names {
     pub fn read(config: &area::Config) -> grid::Result<Self> {
-        let area = Area::read(&config.folder)?;
+        let area = area::read_area(&config.folder)?;
         let tie = |it: &area::Tie| (it.tie.clone(), area.branches().row(&it.branch).ok());
         Ok(Self {
             devices: Vec::from_iter(area.devices.iter().map(|it| (it.id.clone(), it.kind))),

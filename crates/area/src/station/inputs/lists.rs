@@ -3,27 +3,21 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
-use documents::{File, Files};
+use documents::Files;
 use grid::table::{Row, Table};
-use grid::{Area, AreaFiles, Conditions, Error, Reference, Result};
+use grid::{Area, Conditions, Error, Reference, Result};
 
+use super::offline::{read_files, read_lists};
 use super::{OUTAGES, SWITCHING, TIE_SWITCHES, keyed};
 
 /// Adds what the lists in an area's folder say.
 pub fn with_lists(folder: &Path, mut conditions: Conditions) -> Result<Conditions> {
-    let mut files = Files::new();
-    for name in [SWITCHING, OUTAGES] {
-        if folder.join(name).exists() {
-            let bytes = grid::read_file(&folder.join(name))?;
-            files.insert(name.into(), File::new(bytes.into(), UNIX_EPOCH));
-        }
-    }
+    let files = read_lists(folder)?;
     if files.is_empty() {
         return Ok(conditions);
     }
-    let area = Area::parse_in_force(&AreaFiles::read(folder)?)?;
+    let area = Area::parse_in_force(&read_files(folder)?)?;
     let (switching, misread) = switching(&files, &area, &BTreeMap::new())?;
     conditions.branches = switching.iter().map(|(row, it)| (*row, it.1)).collect();
     conditions.out_of_service = outages(&files, &area)?;

@@ -11,6 +11,7 @@ mod judge;
 mod lists;
 pub mod meter;
 mod model;
+mod offline;
 mod plain;
 mod succession;
 pub mod ties;
@@ -32,6 +33,7 @@ pub use forecasts::Issue;
 pub use judge::{Hearing, Judge};
 pub use lists::with_lists;
 pub use model::{Inputs, area_files};
+pub use offline::{read_area, read_files, read_in_force};
 pub use plain::files_in_force;
 pub use ties::Switch;
 

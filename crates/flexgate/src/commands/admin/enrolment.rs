@@ -121,7 +121,7 @@ impl Command {
                 q_mvar,
                 out,
             } => {
-                let area = grid::Area::read(&area)?;
+                let area = area::read_area(&area)?;
                 let mut sections = BTreeMap::new();
                 for (tie, load) in section {
                     ensure!(

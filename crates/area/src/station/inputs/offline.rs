@@ -1,0 +1,64 @@
+//! Reads an area's folder for an offline command: plain files, or the documents of an area that has run.
+
+use std::io;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use disk::RealDisk;
+use documents::{File, Files, Holdings, KEPT};
+use grid::{Area, AreaFiles, Error, Result};
+
+use super::{FORECAST, OUTAGES, SWITCHING, area_files, files_in_force};
+
+/// What is in force, or `None` before the area's first start. Its process may be running.
+pub fn read_in_force(folder: &Path) -> Result<Option<Files>> {
+    if !folder.join(KEPT).is_dir() {
+        return Ok(None);
+    }
+    let (read, name) = (
+        || Holdings::read(&RealDisk::open(folder)?),
+        folder.display().to_string(),
+    );
+    let holdings = read().map_err(|error: io::Error| Error::new(&name, "", error))?;
+    let files = holdings.has_begun().then(|| files_in_force(&holdings));
+    files
+        .transpose()
+        .map_err(|cause| Error::new(&name, "", cause))
+}
+
+pub fn read_files(folder: &Path) -> Result<AreaFiles> {
+    let Some(mut files) = read_in_force(folder)? else {
+        return AreaFiles::read(folder);
+    };
+    add_plain(
+        folder,
+        &[AreaFiles::SETTINGS, AreaFiles::DEVICES, FORECAST],
+        &mut files,
+    )?;
+    let network = AreaFiles::network_file(&files[AreaFiles::SETTINGS].bytes)?;
+    // One in another folder stays there after it has been replaced.
+    if !network.contains('/') || !files.contains_key(&network) {
+        add_plain(folder, &[&network], &mut files)?;
+    }
+    area_files(&files)
+}
+
+pub fn read_area(folder: &Path) -> Result<Area> {
+    Area::parse(&read_files(folder)?)
+}
+
+pub(super) fn read_lists(folder: &Path) -> Result<Files> {
+    let mut files = read_in_force(folder)?.unwrap_or_default();
+    files.retain(|name, _| [SWITCHING, OUTAGES].contains(&&**name));
+    add_plain(folder, &[SWITCHING, OUTAGES], &mut files)?;
+    Ok(files)
+}
+
+/// A plain file takes the place of the one in force, so that it can be checked before it is delivered.
+fn add_plain(folder: &Path, names: &[&str], files: &mut Files) -> Result<()> {
+    for name in names.iter().filter(|it| folder.join(it).exists()) {
+        let bytes = grid::read_file(&folder.join(name))?;
+        files.insert((*name).into(), File::new(bytes.into(), UNIX_EPOCH));
+    }
+    Ok(())
+}
