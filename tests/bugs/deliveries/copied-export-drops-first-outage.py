@@ -1,14 +1,13 @@
-"""No fault: "A file that is edited in place may add and change rows."
+"""No fault: a document that has its marker is taken, however it was written.
 
 The schedulers first start, or are upgraded, while line 2 is out. It comes back. When it goes out again, the routine export
-is copied into the running schedulers' folders by `cp export/* input/`, with no mark. The next schedule must have the outage.
+is copied into the running schedulers' folders by `cp export/* input/`. The next schedule must have the outage.
 With `--control` the first outage comes only after their first start.
 """
 
-import subprocess
 import time
 
-from harness import CONTROL, TOP, main, until
+from harness import CONTROL, main, until
 from harness.two_lines import CASE, NO_OUTAGES, TwoLines
 
 OUT = NO_OUTAGES + "branch,2,,\n"
@@ -29,10 +28,7 @@ def check():
         time.sleep(8)
     version = c.inputs().version
     files = {"interfaces.csv": "area,bus\na001,2\n", "outages.csv": OUT, "transmission.m": CASE}
-    for name, text in files.items():
-        (TOP / name).write_text(text)
-    for name in c.schedulers:
-        subprocess.run(["cp", *files, f"{name}/input"], cwd=TOP, check=True)
+    c.copy_export(files)
     until(lambda: c.inputs().version > version, 15)
     flows = c.first_flows(c.gate())
     return not flows.get("2"), f"MW by line: {flows}; alarms: {list(c.ping(1).scheduler_alarms)}"

@@ -1,7 +1,7 @@
-"""'Stop a scheduler before you restore its folder... At its start it raises an alarm for any that may be an old copy.'
+"""A restored folder undoes no delivery (docs/deliveries.md).
 
-The folder's backup is from before the upgrade, so it has no mark. An outage gets 200. The scheduler is stopped, and the files that
-differ are restored, as by `rsync -rc` or `git checkout .`. The outage must stand. With `--control` the backup is from after the upgrade.
+The folder's backup is from before the upgrade, so it has plain files and no `kept`. An outage gets 200. The scheduler is stopped,
+and its folder is restored. The outage must stand. With `--control` the backup is from after the upgrade.
 With `--running` it is `cp -r` over the running scheduler, as in restored-folder-undoes-case.
 """
 
@@ -21,9 +21,10 @@ def check():
     folder = TOP / one / "input"
     c.deliver(one, "outages.csv", NO_OUTAGES)
     time.sleep(3)
-    shutil.copytree(folder, TOP / "backup")
-    if not CONTROL:
-        (TOP / "backup/flexgate.mark").unlink(missing_ok=True)  # 0.4.0 wrote none.
+    if CONTROL:
+        shutil.copytree(folder, TOP / "backup")
+    else:
+        c.flexgate("inputs", "--out", "backup")
     news = "outages.csv", NO_OUTAGES + "branch,2,,\n"
     if "--running" in sys.argv:
         news = "transmission.m", CASE.replace("1 -360 360]", "0 -360 360]")
@@ -34,9 +35,8 @@ def check():
         subprocess.run(["cp", "-rT", TOP / "backup", folder], check=True)
     else:
         c.stop(one, how=signal.SIGTERM)
-        for old in (TOP / "backup").iterdir():
-            if old.read_bytes() != (folder / old.name).read_bytes():
-                c.deliver(one, old.name, old.read_text())
+        shutil.rmtree(folder)
+        shutil.copytree(TOP / "backup", folder)
         c.start(one)
     time.sleep(6)
     flows = c.first_flows(c.gate())

@@ -1,4 +1,4 @@
-"""No fault: a file that is written under another name and renamed in "replaces the last one whole".
+"""No fault: a higher revision replaces the last one whole, whenever its file was begun.
 
 A draft of the next `outages.csv` is begun. Another list, with line 1 out, is delivered. The draft is finished, with line 2 out
 instead, and renamed in while the schedulers are restarted. With `--control` the draft is begun after that delivery.
@@ -18,14 +18,15 @@ def check():
         draft.write_text(NO_OUTAGES)
     time.sleep(3)
     for name in c.schedulers:
-        c.deliver(name, "outages.csv", NO_OUTAGES + "branch,1,,\n")
+        c.deliver(name, "outages.csv", NO_OUTAGES + "branch,1,,\n", revision=1)
     time.sleep(6)
     for draft in drafts:
         draft.write_text(NO_OUTAGES + "branch,2,,\n")
     time.sleep(1)
     c.stop(*c.schedulers, how=signal.SIGTERM)
     for draft in drafts:
-        draft.rename(draft.parent / "input/outages.csv")
+        draft.rename(draft.parent / "input/outages@2.csv")
+        (draft.parent / "input/outages@2.csv.ready").touch()
     c.start(*c.schedulers)
     time.sleep(6)
     flows = c.first_flows(c.gate())

@@ -1,6 +1,6 @@
 """Promise 8, while a scheduler crashes and its clock jumps: an acknowledged delivery stays in force.
 
-A scheduler is down, and a list is renamed into its folder. Five seconds later the other is given the outage of
+A scheduler is down, and a list is put in its folder. Five seconds later the other is given the outage of
 line 2, and answers 200. The first then starts with its clock 10 minutes slow. In the control its clock is right.
 """
 
@@ -17,7 +17,7 @@ def check():
     c.stop("scheduler-2")
     c.deliver("scheduler-2", "outages.csv", NO_OUTAGES + "branch,1,2040-01-01T00:00:00Z,\n")
     time.sleep(5)
-    if c.put("scheduler-1", "outages.csv", NO_OUTAGES + "branch,2,,\n", 10)[0] != 200:
+    if c.put_numbered("scheduler-1", "outages.csv", NO_OUTAGES + "branch,2,,\n", 10)[0] != 200:
         raise Stuck("the other scheduler didn't take the file")
     made = c.inputs().version
     time.sleep(3)

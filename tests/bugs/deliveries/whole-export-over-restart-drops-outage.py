@@ -1,6 +1,6 @@
-"""docs/scheduler.md: "It tells a restore from an export by the file `flexgate.mark`".
+"""No fault: a higher revision stands, though its bytes have been in force before.
 
-The schedulers are restarted by SIGTERM, and the whole routine export is renamed in meanwhile, leaving the mark alone.
+The schedulers are restarted by SIGTERM, and the whole routine export is renamed in meanwhile.
 Its outage has been there once before, as in copied-export-drops-outage. With `--control` the export leaves out the case.
 """
 

@@ -1,11 +1,14 @@
 """Three replicas, two schedulers and one enrolled area, on a grid whose load hangs on two parallel lines."""
 
 import os
+import subprocess
 import time
 
-from harness import calls, iso, rows
+from harness import TOP, calls, iso, rows
+from harness.documents import numbered
 from harness.fleet import after_next
 from harness.hand import enrol
+from harness.processes import FEED
 from harness.registry import PlainRegistry
 
 CASE = """function mpc = transmission
@@ -37,6 +40,23 @@ class TwoLines(PlainRegistry):
 
     def inputs(self):
         return self.ask("ReadInputs", calls.ReadInputsRequest())
+
+    def put_numbered(self, name, file, text, patience_s):
+        """As the feed that `deliver` plays."""
+        document = numbered(file, FEED.revision(self.folder(name) / "input", file, text))
+        return self.put(name, document, text, patience_s)
+
+    def copy_export(self, files, is_plain=False):
+        """Copies an export into both running schedulers' folders, by `cp export/* input/`."""
+        (export := TOP / "export").mkdir()
+        for file, text in files.items():
+            if is_plain:
+                (export / file).write_text(text)
+            else:
+                FEED.send(export, file, text)
+        for name in self.schedulers:
+            command = ["cp", *sorted(export.iterdir()), self.folder(name) / "input"]
+            subprocess.run(command, check=True)
 
     def deliver_inputs(self, name, text, dated):
         """As an administrator, by the API. Returns the version that it made."""

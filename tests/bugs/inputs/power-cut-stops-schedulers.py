@@ -15,9 +15,7 @@ def check():
     disks = [Disk(name, options="loop,noauto_da_alloc") for name in cluster.schedulers]
     cluster.go_live()
     for name in cluster.schedulers:
-        cluster.deliver(
-            name, "interfaces.csv", (TOP / name / "input/interfaces.csv").read_text() + "\n"
-        )
+        cluster.deliver(name, "interfaces.csv", cluster.held(name, "interfaces.csv") + "\n")
     time.sleep(1)
     cluster.gate()
     time.sleep(6)
