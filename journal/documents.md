@@ -23,7 +23,7 @@ After 20,448 retired readings the store held one file, which stayed under 1.25 M
 It is polled by path every 100 ms. A document stays where its sender put it until it is kept and answered, so a crash at any call only makes it a retry. The tests cut the power at each of the first 70 calls.
 Claiming it first by a rename was considered. That costs one more sync, and doesn't stop a sender who rewrites a name under its old marker.
 
-The marker is removed before the document. A marker that outlived its document would vouch for the next, half-written file of that name.
+The marker is removed before the document. A marker that outlived its document would vouch for the next, half-written file of that name. So would one that a copying tool sends first, which is therefore void once it has been seen alone.
 
 File dates order nothing, but they still give ages. Otherwise a forecast that waited through a stop of six hours would count as fresh. The date is held between the last look and now.
 
@@ -50,9 +50,12 @@ At an upgrade, 0.5.0's receipts are read once. They tell a file that the other s
 
 ## Schedulers
 
-Waiting documents go to the registry in the order of their revisions, and none is skipped. Sending only the highest would be quicker after a long stop, but the registry's history supplies dropped forecast rows, and a new case may fit only after a list has been emptied.
+Waiting documents are judged in the order of their revisions, since a new case may fit only after a list has been emptied.
+The first version also sent each one to the registry, so that every 200 named a version there. `busy-feed-starves-solve` showed that to be wrong: at ten files a second and 30 ms from the replicas, the backlog grew until the cycle was skipped.
+Now one delivery has the highest that fit. Only a forecast whose rows the next one drops is sent as well, since the registry's history supplies those rows.
 
-Two uses of time remain, and both are by the replicas' clocks once those are known. A list that waited is refused if a case that came later moves its rows. And a restored registry gives out amendments again, so between two amendments of one number the earlier rule finds what it has lost. A feed's number needs no date.
+Three uses of time remain, all by the replicas' clocks once those are known. A list that waited is refused if a case that came later moves its rows. And a restored registry gives out amendments again, so between two amendments of one number the earlier rule finds what it has lost. A feed's number needs no date.
+Lastly, a document that the registry never had gets 200 if it came before the one that replaced it, and otherwise 409. That changes no input.
 
 ## Not done
 

@@ -6,7 +6,7 @@ units do. --control lets the disks settle before the cut.
 
 import time
 
-from harness import CONTROL, TOP, Cluster, main
+from harness import CONTROL, Cluster, main
 from harness.mounts import Disk
 
 

@@ -17,7 +17,7 @@ use crate::{ACK, Answer, Document, MARKER, Name, Sent, check_size};
 
 /// How often the store is compared with its disk.
 const MEND_EVERY: Duration = Duration::from_secs(2);
-/// How long a marker waits for its document. A tool that copies both may take them in any order.
+/// How long a marker may lack its document before that is a fault.
 const MARKER_PATIENCE: Duration = Duration::from_secs(10);
 /// The most that one look reads before it keeps them.
 const BATCH_BYTES: usize = 256 << 20;
@@ -31,10 +31,10 @@ pub(super) struct Folder {
     looked: Option<SystemTime>,
     /// Entries that an errand has yet to answer.
     pub answering: BTreeSet<String>,
-    /// Since when each marker has had no document.
-    lone_markers: BTreeMap<String, Instant>,
-    /// Entries that have markers, and couldn't be read at the last look.
-    pub unreadable: BTreeSet<String>,
+    /// Since when each marker has had no document, and its date, which shows if it is made again.
+    lone_markers: BTreeMap<String, (Instant, Option<SystemTime>)>,
+    /// Entries that have markers, and couldn't be read at the last look, with the cause.
+    pub unreadable: BTreeMap<String, String>,
     pub acks: Acks,
     pub strays: Strays,
 }
@@ -45,7 +45,10 @@ enum Marked {
     Unfit(String),
     /// That may pass, so its marker stays.
     Unreadable(String),
-    Missing,
+    /// With its marker's date.
+    Missing(Option<SystemTime>),
+    /// It came after its marker, so its writer may not have finished.
+    Early,
 }
 
 impl Inlet {
@@ -88,42 +91,21 @@ impl Inlet {
         folder.unreadable.clear();
         let (mut ready, mut bytes) = (Vec::new(), 0);
         for entry in marked {
-            let (span, own) = ((folder.looked, self.role.now()), entry.clone());
-            let found = match self.parse_name(&entry) {
-                Ok(Sent::Numbered(name)) => {
-                    let read = move |disk: &dyn Disk| Ok(read(disk, &own, name, span));
-                    offload(self.kept.disk(), read).await?
-                }
-                Ok(Sent::Plain(file)) => Marked::Unfit(super::strays::plain_cause(&file)),
-                Err(cause) => Marked::Unfit(cause),
-            };
-            match found {
+            match self.examine(folder, &entry).await? {
                 Marked::Ready(document) => {
                     bytes += document.bytes.len();
                     ready.push((entry, document));
                 }
                 Marked::Unfit(cause) => self.turn_away(folder, entry, cause).await?,
-                Marked::Unreadable(cause) => {
-                    folder.strays.explain(&entry, &cause);
-                    folder.unreadable.insert(entry.clone());
-                    if !entries.contains(&format!("{entry}{ACK}")) {
-                        let answer = Answer::Unsaved(cause);
-                        let write = move |disk: &dyn Disk| acks::write(disk, &entry, &answer);
-                        offload(self.kept.disk(), write).await?;
-                    }
+                Marked::Unreadable(cause) => self.put_off(folder, entries, entry, cause).await?,
+                Marked::Missing(dated) => {
+                    self.await_document(folder, entries, entry, dated).await?
                 }
-                Marked::Missing => {
-                    let since = folder.lone_markers.entry(entry.clone());
-                    let is_late = since.or_insert_with(Instant::now).elapsed() >= MARKER_PATIENCE;
-                    if is_late && entries.contains(&format!("{entry}{ACK}")) {
-                        // A retry's document was cleared away with the first try's marker.
-                        let remove =
-                            move |disk: &dyn Disk| disk.remove(&format!("{entry}{MARKER}"));
-                        offload(self.kept.disk(), remove).await?;
-                    } else if is_late {
-                        let cause = format!("{entry}: only its marker came. Send both again");
-                        self.turn_away(folder, entry, cause).await?;
-                    }
+                Marked::Early => {
+                    let cause = format!(
+                        "{entry}: its marker came first, so now it has no marker. If it is whole, make that again"
+                    );
+                    self.turn_away(folder, entry, cause).await?;
                 }
             }
             if bytes >= BATCH_BYTES {
@@ -132,6 +114,76 @@ impl Inlet {
             }
         }
         self.keep_ready(folder, ready).await
+    }
+
+    async fn examine(&self, folder: &Folder, entry: &str) -> io::Result<Marked> {
+        let name = match self.parse_name(entry) {
+            Ok(Sent::Numbered(name)) => name,
+            Ok(Sent::Plain(file)) => return Ok(Marked::Unfit(super::strays::plain_cause(&file))),
+            Err(cause) => return Ok(Marked::Unfit(cause)),
+        };
+        let (span, entry) = ((folder.looked, self.role.now()), entry.to_owned());
+        let lone = folder.lone_markers.get(&entry).map(|it| it.1);
+        offload(self.kept.disk(), move |disk| {
+            // A listing has no links, whose files are whole when their share comes back.
+            let is_early = lone.is_some()
+                && lone == disk.modified(&format!("{entry}{MARKER}")).ok()
+                && disk.list("")?.contains(&entry);
+            Ok(match is_early {
+                true => Marked::Early,
+                false => read(disk, &entry, name, span),
+            })
+        })
+        .await
+    }
+
+    /// Its sender says that it has delivered a file, so that can't be passed over.
+    async fn await_document(
+        &self,
+        folder: &mut Folder,
+        entries: &[String],
+        entry: String,
+        dated: Option<SystemTime>,
+    ) -> io::Result<()> {
+        let lone = folder.lone_markers.entry(entry.clone());
+        let since = lone
+            .and_modify(|it| it.1 = dated)
+            .or_insert((Instant::now(), dated))
+            .0;
+        let is_kept = |name: Name| !self.kept.holdings().digests(&name).is_empty();
+        match entry.parse().is_ok_and(is_kept) {
+            _ if since.elapsed() < MARKER_PATIENCE => Ok(()),
+            // A retry's document was cleared away with the first try's marker.
+            true => self.remove_marker(entry).await,
+            false => {
+                let cause = format!(
+                    "{entry}: it has a marker, but is missing. Send both again, or remove that"
+                );
+                self.put_off(folder, entries, entry, cause).await
+            }
+        }
+    }
+
+    async fn remove_marker(&self, entry: String) -> io::Result<()> {
+        offload(self.kept.disk(), move |disk| {
+            disk.remove(&format!("{entry}{MARKER}"))
+        })
+        .await
+    }
+
+    async fn put_off(
+        &self,
+        folder: &mut Folder,
+        entries: &[String],
+        entry: String,
+        cause: String,
+    ) -> io::Result<()> {
+        folder.unreadable.insert(entry.clone(), cause.clone());
+        if entries.contains(&format!("{entry}{ACK}")) {
+            return Ok(());
+        }
+        let write = move |disk: &dyn Disk| acks::write(disk, &entry, &Answer::Unsaved(cause));
+        offload(self.kept.disk(), write).await
     }
 
     /// The file stays, as a stray, so that a list which can't be read isn't passed over in silence.
@@ -189,18 +241,18 @@ fn read(
 ) -> Marked {
     let (looked, now) = span;
     let read = || {
+        let marked = disk.modified(&format!("{entry}{MARKER}"))?;
         let Some(length) = disk.length(entry)? else {
-            return Ok(Marked::Missing);
+            return Ok(Marked::Missing(marked));
         };
         if let Err(cause) = check_size(&name.file, length) {
             return Ok(Marked::Unfit(cause));
         }
-        let marked = disk.modified(&format!("{entry}{MARKER}"))?;
         let arrived = marked.map_or(now, |it| it.max(looked.unwrap_or(it)).min(now));
         let document = disk.read(entry)?.map(|it| Document::new(name, it, arrived));
         // The answer to an earlier try must not pass for this one's.
         _ = disk.remove(&format!("{entry}{ACK}"));
-        io::Result::Ok(document.map_or(Marked::Missing, Marked::Ready))
+        io::Result::Ok(document.map_or(Marked::Missing(marked), Marked::Ready))
     };
     read().unwrap_or_else(|error| Marked::Unreadable(format!("{entry}: it can't be read: {error}")))
 }

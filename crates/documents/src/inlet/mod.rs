@@ -167,6 +167,21 @@ impl Inlet {
         }
     }
 
+    /// [`Inlet::look`], if a new document has its marker. Otherwise it waits for no sync.
+    pub async fn look_if_due(&self) {
+        let entries = disk::offload(self.kept.disk(), |disk| disk.list("")).await;
+        let holdings = self.kept.holdings();
+        let is_new = |entry: &String| {
+            let name = entry
+                .strip_suffix(crate::MARKER)
+                .and_then(|it| it.parse().ok());
+            name.is_some_and(|it| holdings.digests(&it).is_empty())
+        };
+        if entries.is_ok_and(|it| it.iter().any(is_new)) {
+            self.look().await;
+        }
+    }
+
     /// Returns once every document that was ready in the folder is kept, or has failed to be.
     pub async fn look(&self) {
         let look = async { self.take_folder(&mut *self.folder.lock().await).await };

@@ -75,8 +75,7 @@ impl Inlet {
             .iter()
             .filter(|it| !it.starts_with('.') && !it.ends_with(ACK))
         {
-            let is_due = is_marked(entry) && !folder.unreadable.contains(entry);
-            if !is_due && !folder.answering.contains(entry) {
+            if !is_marked(entry) && !folder.answering.contains(entry) {
                 let file = self.meant_as(entry, &holdings);
                 meant.extend(file.map(|it| (entry.clone(), it)));
             }
@@ -109,6 +108,13 @@ impl Inlet {
                 Verdict::Copy(digest) => copies.push((entry.clone(), digest)),
                 Verdict::Harmless => {}
             }
+        }
+        for (entry, cause) in &folder.unreadable {
+            strays.extend(entry.parse().map(|name: Name| Stray {
+                is_passed: holdings.is_passed(&name),
+                file: name.file,
+                cause: cause.clone(),
+            }));
         }
         strays.extend(holdings.lost().map(lost));
         (self.troubles)

@@ -252,3 +252,19 @@ async fn a_422_becomes_200_if_the_document_fits_later() {
         assert_eq!(rig.ack("outages@1.csv"), "200 accepted\n");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_marker_with_no_document_is_refused_and_vouches_for_no_later_upload() {
+    let rig = Rig::new().await;
+    rig.write("outages@1.csv.ready", "");
+    wait(11.0).await;
+    assert!(rig.strays()[0].contains("has a marker, but is missing"));
+    rig.write("outages@1.csv", "the first half");
+    wait(1.0).await;
+    assert_eq!(held(&rig.kept).len(), 1);
+    assert!(rig.strays()[0].contains("has no marker"));
+    rig.drop_in("outages@1.csv", "whole");
+    wait(1.0).await;
+    assert_eq!(held(&rig.kept)[1], "outages@1.csv=whole");
+    assert!(rig.strays().is_empty() && rig.ack("outages@1.csv").starts_with("200"));
+}

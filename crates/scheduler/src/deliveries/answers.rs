@@ -67,7 +67,9 @@ impl Role for Answers {
                 // It may be a retry of one that went to the other scheduler.
                 let search = self.0.history_from(&id.name, &shared.version);
                 match timeout(HISTORY_PATIENCE, search).await {
-                    Ok(Ok(had)) if had.contains(id) => _ = self.0.state().saved.insert(id.clone()),
+                    Ok(Ok(had)) if self.0.state().was_in_time(document, &had) => {
+                        _ = self.0.state().saved.insert(id.clone())
+                    }
                     _ => return Err(self.0.state().conflict(id)),
                 }
             }

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use disk::{Format, RealDisk};
-use documents::{Document, Files, Name, Revision, earlier};
+use documents::{Document, Files, Id, Name, Revision, earlier};
 use jiff::Timestamp;
 use ledger::InputFile;
 use serde::Deserialize;
@@ -27,6 +27,8 @@ pub struct First {
     pub plain: Vec<Document>,
     /// What becomes revision 0, once no more can be delivered.
     pub done: Option<Vec<Document>>,
+    /// Those that have been delivered, if only as part of a backlog.
+    pub sent: Vec<Id>,
     in_force: Files,
     receipts: BTreeMap<String, Receipt>,
 }
@@ -116,10 +118,11 @@ impl First {
             let receipt = self.receipts.get(&id.name.file);
             let receipt = receipt.filter(|it| it.digest == Some(id.digest));
             let standing = version.files.get(&id.name.file);
-            standing.is_some_and(|it| it.digest == Some(id.digest))
+            self.sent.contains(id)
+                || standing.is_some_and(|it| it.digest == Some(id.digest))
                 || receipt.is_some_and(|it| matches!(it.origin, Origin::Saved | Origin::Replaced))
         };
-        let mut saved = std::mem::take(&mut self.plain);
+        let mut saved = self.plain.clone();
         saved.retain(was_saved);
         *self = Self {
             done: Some(saved),

@@ -135,7 +135,7 @@ impl Deliveries {
         // A look that is dropped would leave its documents half taken.
         _ = timeout(
             DISK_PATIENCE,
-            tokio::spawn(async move { inlet.look().await }),
+            tokio::spawn(async move { inlet.look_if_due().await }),
         )
         .await;
         self.settle(until).await

@@ -1,7 +1,7 @@
 //! Which of this scheduler's documents the registry can take next. It does no I/O.
 //!
-//! Each file's go in the order of their revisions. A later forecast may drop rows, and a case may
-//! fit only after a list has changed, so none is skipped.
+//! Each file's are judged in the order of their revisions, since a case may fit only after a list has
+//! changed. Only the highest that fit are sent, or a busy feed would outrun the registry.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use documents::{Document, Id, Snapshot, accept};
 
 use super::undated;
 use crate::Inputs;
-use crate::inputs::InputReader;
+use crate::inputs::{InputReader, MOST_NEW_BYTES, PROFILES};
 
 /// By file, in rising revision.
 #[derive(Clone, Default)]
@@ -19,10 +19,32 @@ pub struct Offers(BTreeMap<String, Vec<Document>>);
 pub struct Round {
     /// One of each file at most. With none, all that are left are refused.
     pub taken: Vec<Document>,
+    /// Those that fitted, and that a taken one replaces.
+    pub replaced: Vec<Id>,
     /// What would be in force afterwards.
     pub set: Snapshot<Inputs>,
     /// Why each that was tried doesn't fit.
     pub refused: BTreeMap<Id, String>,
+}
+
+impl Round {
+    fn takes(&self, file: &str) -> bool {
+        self.taken.iter().any(|it| it.id.name.file == file)
+    }
+
+    /// A forecast's dropped rows come from the registry's history, so one with more rows must get there.
+    fn may_give_way_to(&self, next: &Self) -> bool {
+        let bytes = self
+            .taken
+            .iter()
+            .chain(&next.taken)
+            .map(|it| it.bytes.len());
+        let sets = self.set.in_force().zip(next.set.in_force());
+        let keeps_rows = sets.is_some_and(|(own, next)| next.1.has_rows_of(own.1));
+        !next.taken.is_empty()
+            && bytes.sum::<usize>() <= MOST_NEW_BYTES
+            && (keeps_rows || !self.takes(PROFILES))
+    }
 }
 
 impl FromIterator<Document> for Offers {
@@ -42,8 +64,36 @@ impl Offers {
         self.0.values().flatten()
     }
 
+    /// As many steps as one delivery can stand for.
+    pub fn next_round(mut self, reader: &InputReader, base: &Snapshot<Inputs>) -> Round {
+        let mut round = self.step(reader, base);
+        loop {
+            self.pass(&round.taken);
+            let next = (!round.taken.is_empty()).then(|| self.step(reader, &round.set));
+            let Some(mut next) = next.filter(|it| round.may_give_way_to(it)) else {
+                return round;
+            };
+            for document in round.taken {
+                match next.takes(&document.id.name.file) {
+                    true => round.replaced.push(document.id),
+                    false => next.taken.push(document),
+                }
+            }
+            round.refused.append(&mut next.refused);
+            (round.taken, round.set) = (next.taken, next.set);
+        }
+    }
+
+    /// Drops these, and all below them.
+    fn pass(&mut self, taken: &[Document]) {
+        for Document { id, .. } in taken {
+            let queue = self.0.entry(id.name.file.clone()).or_default();
+            queue.retain(|it| it.id.name.revision > id.name.revision);
+        }
+    }
+
     /// Tries each file's lowest. If none of those fits, it tries each file's next, up to the highest.
-    pub fn next_round(&self, reader: &InputReader, base: &Snapshot<Inputs>) -> Round {
+    fn step(&self, reader: &InputReader, base: &Snapshot<Inputs>) -> Round {
         let mut refused = BTreeMap::new();
         for depth in 0..self.0.values().map(Vec::len).max().unwrap_or_default() {
             let tried = (self.0.values()).filter_map(|it| it.get(depth).or(it.last()));
@@ -59,6 +109,7 @@ impl Offers {
             if !taken.is_empty() {
                 return Round {
                     taken,
+                    replaced: Vec::new(),
                     set,
                     refused,
                 };
@@ -66,6 +117,7 @@ impl Offers {
         }
         Round {
             taken: Vec::new(),
+            replaced: Vec::new(),
             set: base.clone(),
             refused,
         }
@@ -79,16 +131,13 @@ impl Offers {
     ) -> BTreeMap<Id, String> {
         let (mut base, mut refused) = (base.clone(), BTreeMap::new());
         loop {
-            let round = self.next_round(reader, &base);
+            let round = self.step(reader, &base);
             refused.extend(round.refused);
             if round.taken.is_empty() {
                 return refused;
             }
-            for Document { id, .. } in round.taken {
-                refused.remove(&id);
-                let queue = self.0.entry(id.name.file).or_default();
-                queue.retain(|it| it.id.name.revision > id.name.revision);
-            }
+            round.taken.iter().for_each(|it| _ = refused.remove(&it.id));
+            self.pass(&round.taken);
             base = round.set;
         }
     }
@@ -120,4 +169,30 @@ fn a_list_waits_for_the_mended_case_that_it_was_written_for() {
     };
     assert_eq!(refused(&all[1..]), ["interfaces@1.csv", "transmission@1.m"]);
     assert_eq!(refused(&all), ["transmission@1.m"]);
+}
+
+#[test]
+fn a_backlog_is_one_delivery_unless_a_forecast_drops_rows() {
+    use crate::inputs::tests::{TO_THREE, TO_TWO, files};
+    let first = files(&[TO_TWO, TO_THREE], "a,2", "");
+    let base = Snapshot::of(first.clone(), Inputs::parse(&first, None).map(Into::into));
+    let document = |name: &str, text: &str| {
+        Document::new(
+            name.parse().unwrap(),
+            text.as_bytes(),
+            std::time::UNIX_EPOCH,
+        )
+    };
+    let forecast = |name, time| document(name, &format!("time,load\n2027-06-01T{time}:00Z,1\n"));
+    let offers = Offers::from_iter([
+        document("interfaces@1.csv", "area,bus\na,3\n"),
+        document("interfaces@2.csv", "area,bus\na,2\n"),
+        forecast("profiles@1.csv", "12:00"),
+        forecast("profiles@2.csv", "12:00"),
+        forecast("profiles@3.csv", "12:15"),
+    ]);
+    let round = offers.next_round(&InputReader::default(), &base);
+    let taken = Vec::from_iter(round.taken.iter().map(|it| it.id.name.to_string()));
+    assert_eq!(taken, ["interfaces@2.csv", "profiles@2.csv"]);
+    assert_eq!(round.replaced.len(), 2);
 }

@@ -42,9 +42,10 @@ impl Deliveries {
             if changes.is_empty() {
                 changes = desk.returning(&shared).await?;
             }
-            let (is_sound, mut taken) = (changes.is_empty(), Vec::new());
-            if is_sound {
-                taken = self.due(&holdings, &shared, &mut tried).await?;
+            let (is_sound, mut ids) = (changes.is_empty(), Vec::new());
+            if is_sound && let Some(round) = self.due(&holdings, &shared, &mut tried).await? {
+                let taken = round.taken;
+                ids.extend(taken.iter().map(|it| it.id.clone()).chain(round.replaced));
                 changes = BTreeMap::from_iter(taken.iter().map(|it| self.change(it, &shared)));
             }
             if changes.is_empty() {
@@ -63,9 +64,9 @@ impl Deliveries {
             match desk.client.deliver_inputs(previous, changes).await {
                 Ok(()) => {
                     tracing::info!(version = previous + 1, ?files, "saved new inputs");
-                    desk.state()
-                        .saved
-                        .extend(taken.into_iter().map(|it| it.id).filter(is_numbered));
+                    let (numbered, plain): (Vec<_>, _) = ids.into_iter().partition(is_numbered);
+                    desk.state().saved.extend(numbered);
+                    desk.state().first.sent.extend(plain);
                 }
                 Err(error) if matches!(error.rule(), Some(Rule::Overtaken | Rule::Revision)) => {
                     if is_sound && until <= Instant::now() {
@@ -89,13 +90,13 @@ impl Deliveries {
         Ok(true)
     }
 
-    /// The documents of the next delivery. If there are none, it notes why the rest are refused.
+    /// The next delivery. If there is none, it notes why the rest are refused.
     async fn due(
         &self,
         holdings: &Holdings,
         shared: &Arc<Shared>,
         last: &mut Option<Tried>,
-    ) -> anyhow::Result<Vec<Document>> {
+    ) -> anyhow::Result<Option<Round>> {
         let offers = self.desk.offers(&shared.version);
         let was_here = |it: &&Document| !is_numbered(&it.id) || holdings.knows(&it.id);
         let mut offers = Offers::from_iter(offers.documents().filter(was_here).cloned());
@@ -107,7 +108,7 @@ impl Deliveries {
         };
         if last.take().is_some_and(|it| it == tried) {
             *last = Some(tried);
-            return Ok(Vec::new());
+            return Ok(None);
         }
         let mut unchecked = Vec::new();
         loop {
@@ -116,7 +117,7 @@ impl Deliveries {
             self.desk.state().causes.extend(round.refused.clone());
             let Some((id, cause)) = self.find_outdated_list(&round).await else {
                 if !round.taken.is_empty() {
-                    return Ok(round.taken);
+                    return Ok(Some(round));
                 }
                 break;
             };
@@ -132,7 +133,7 @@ impl Deliveries {
         self.desk.state().misfits = misfits.cloned().collect();
         self.desk.state().unchecked = unchecked;
         *last = Some(tried).filter(|_| self.desk.state().unchecked.is_empty());
-        Ok(Vec::new())
+        Ok(None)
     }
 
     /// A list that came out of touch was written for the case of its own time. Gives one that means

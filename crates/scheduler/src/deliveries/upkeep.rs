@@ -1,15 +1,16 @@
 //! Keeps the store in step with what the registry has had. No schedule waits for this.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use documents::{Holdings, Id, Name};
+use documents::{Document, Holdings, Id, Name};
+use ledger::InputFile;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::desk::{Desk, State, id_of};
+use super::desk::{Desk, State, timestamp};
 use super::{Deliveries, HISTORY_PATIENCE, MOST_LOOKED_BACK, first};
 use crate::alarms::Alarms;
 
@@ -40,7 +41,10 @@ impl Deliveries {
                 };
                 let version = shared.version.files.get(file).map_or(0, |it| it.version);
                 for id in ids {
-                    match had.contains(id) {
+                    match holdings
+                        .get(id)
+                        .is_some_and(|it| desk.state().was_in_time(it, &had))
+                    {
                         true => _ = desk.state().saved.insert(id.clone()),
                         false => _ = desk.state().passed.insert(id.clone(), version),
                     }
@@ -105,16 +109,16 @@ impl Deliveries {
 }
 
 impl Desk {
-    /// The ids that a file has had in the registry, back to the revision of this name.
+    /// What a file has been in the registry, from the newest back to the revision of this name.
     pub async fn history_from(
         &self,
         name: &Name,
         version: &ledger::Inputs,
-    ) -> anyhow::Result<BTreeSet<Id>> {
-        let (mut had, mut next) = (BTreeSet::new(), version.files.get(&name.file).cloned());
+    ) -> anyhow::Result<Vec<InputFile>> {
+        let (mut had, mut next) = (Vec::new(), version.files.get(&name.file).cloned());
         for _ in 0..MOST_LOOKED_BACK {
             let Some(file) = next.take() else { break };
-            had.extend(id_of(&name.file, &file));
+            had.push(file.clone());
             if file.revision > name.revision && file.version > 1 {
                 let mut earlier = self.client.inputs_at(file.version - 1).await?;
                 next = earlier.files.remove(&name.file);
@@ -125,6 +129,16 @@ impl Desk {
 }
 
 impl State {
+    /// Whether the registry has `had` it, or a higher revision that came after it. The other scheduler
+    /// may have sent only that one. The dates decide the answer and the alarm, but not what stands.
+    pub fn was_in_time(&self, Document { id, arrived, .. }: &Document, had: &[InputFile]) -> bool {
+        match had.iter().rfind(|it| it.revision >= id.name.revision) {
+            Some(same) if same.revision == id.name.revision => same.digest == Some(id.digest),
+            _ if self.overtaken.contains(id) || self.causes.contains_key(id) => false,
+            next => next.is_some_and(|it| timestamp(*arrived) <= it.dated),
+        }
+    }
+
     fn saved_of(&self, holdings: &Holdings) -> Vec<Id> {
         let ids = holdings.documents().map(|it| it.id.clone());
         (ids.filter(|it| !holdings.is_accepted(it) && self.is_saved(it, holdings))).collect()

@@ -68,6 +68,14 @@ impl Inputs {
         Ok(shares.is_ok().then_some(bytes))
     }
 
+    /// Whether its forecast has a row for every period that the other's has.
+    pub(crate) fn has_rows_of(&self, other: &Self) -> bool {
+        let has_rows = |it: &Arc<Forecast>| {
+            (self.forecast.as_ref()).is_some_and(|own| own.rows(it.start, it.periods).is_ok())
+        };
+        other.forecast.as_ref().is_none_or(has_rows)
+    }
+
     fn with(&self, forecast: Arc<Forecast>) -> Self {
         Self {
             forecast: Some(forecast),

@@ -33,7 +33,7 @@ use crate::deliveries::undated;
 use contingencies::Contingencies;
 pub(crate) use origins::Origin;
 use outages::Outage;
-pub(crate) use reader::InputReader;
+pub(crate) use reader::{InputReader, MOST_NEW_BYTES};
 use rows::{Catalogue, Mention};
 use units::{Reading, Unit};
 

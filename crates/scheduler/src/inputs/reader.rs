@@ -12,7 +12,7 @@ use super::{CASE, INTERFACES, Inputs, LOADS, PROFILES, UNITS};
 use crate::alarms::{Alarm, some_of};
 
 /// The files that change together go to the registry in one message.
-const MOST_NEW_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
+pub const MOST_NEW_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
 
 /// What is known of the exchange.
 #[derive(Clone, Default, PartialEq)]
