@@ -27,6 +27,9 @@ const MOST_LEEWAYS: f64 = 50.0;
 /// When a store was read and its state, or why that isn't known.
 pub type Reading = Result<(Timestamp, f64), String>;
 
+/// How many documents are kept only for rows of ids that are no store's yet.
+const MOST_OF_OTHERS: usize = 64;
+
 pub const COLUMNS: [&str; 3] = ["time", "id", "mwh"];
 
 /// The batteries and chargers among some devices, in order of id.
@@ -59,6 +62,8 @@ impl Stores {
 #[derive(Default)]
 pub struct Rows {
     pub by_store: BTreeMap<String, Reading>,
+    /// The ids that are no store's, though a later `devices.csv` may make them so.
+    others: BTreeSet<String>,
     /// Rows that were corrected or passed over.
     pub remarks: Vec<String>,
 }
@@ -142,7 +147,11 @@ impl Charges {
         let places = (best.into_iter()).map(|(id, it)| (id.clone(), (it.0, it.1.map(|it| it.2))));
         let places = BTreeMap::from_iter(places);
         let in_use = places.values().flat_map(|it| [Some(it.0), it.1]);
-        let in_use = in_use.chain([documents.len().checked_sub(1)]);
+        let all = documents.iter().enumerate();
+        let others = all.flat_map(|(place, it)| it.rows.others.iter().map(move |id| (id, place)));
+        let others = BTreeSet::from_iter(BTreeMap::from_iter(others).into_values());
+        let others = others.into_iter().rev().take(MOST_OF_OTHERS).map(Some);
+        let in_use = in_use.chain(others).chain([documents.len().checked_sub(1)]);
         Self {
             stores,
             in_use: in_use.flatten().collect(),
@@ -203,6 +212,7 @@ impl Rows {
             let Some(store) = stores.get(row.text("id")) else {
                 let remark = row.bad_cell("id", "which is not a battery or a charger of this area");
                 rows.remarks.push(remark.to_string());
+                rows.others.insert(row.text("id").into());
                 continue;
             };
             let mut reading = row.time("time").and_then(|time| {
@@ -227,7 +237,7 @@ impl Rows {
         let named = named.filter_map(|row| stores.get(row.text("id")));
         Self {
             by_store: (named.map(|it| (it.id.clone(), Err(cause.to_string())))).collect(),
-            remarks: Vec::new(),
+            ..Self::default()
         }
     }
 
@@ -240,7 +250,7 @@ impl Rows {
                 _ => own.is_err(),
             })
         };
-        !higher.is_empty() && self.by_store.iter().all(is_replaced)
+        !higher.is_empty() && self.others.is_empty() && self.by_store.iter().all(is_replaced)
     }
 
     fn within_range(&mut self, row: Row, mwh: f64, store: &Device) -> grid::Result<f64> {

@@ -50,7 +50,7 @@ impl Reading<'_> {
             let length = self.folder.length(name)?.filter(|it| *it > 0);
             let fits = length.map_or(Ok(()), |it| documents::check_size(name, it));
             fits.map_err(std::io::Error::other)?;
-            let date = self.folder.modified(name)?.unwrap_or(self.now);
+            let date = (self.folder.modified(name)?).map_or(self.now, |it| it.min(self.now));
             Ok(self.folder.read(name)?.map(|it| File::new(it.into(), date)))
         };
         let doubt =

@@ -270,7 +270,10 @@ impl Station {
             if !station.kept.holdings().has_begun() {
                 let ids = |it: &First| Vec::from_iter(it.documents.iter().map(|it| it.id.clone()));
                 bench.is_first_changing = ids(&bench.first) != ids(&first);
-                bench.first = first;
+                // A file that is dated ahead of the clock must not be new at each look.
+                if bench.is_first_changing || bench.first.doubts != first.doubts {
+                    bench.first = first;
+                }
             }
             drop(bench);
             station.judge();

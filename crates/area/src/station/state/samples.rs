@@ -21,7 +21,6 @@ impl State {
 
     pub(super) fn take_charge_samples(&mut self, rows: Arc<Rows>) {
         let mut samples = ChargeSamples::clone(&self.record.samples.charges);
-        samples.retain(|id, _| self.revision.charges.stores.get(id).is_some());
         let came = self.time();
         samples.extend((rows.by_store.iter()).map(|(id, row)| (id.clone(), (row.clone(), came))));
         self.note(Entry::ChargeSamples(samples.into()));

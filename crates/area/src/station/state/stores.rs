@@ -17,7 +17,7 @@ use crate::station::inputs::charge::{
 };
 use crate::station::inputs::{CHARGE, Inputs};
 use crate::station::record::gain::{Gain, Gains};
-use crate::station::record::{Entry, Gauges, Record, Source, Unseen};
+use crate::station::record::{ChargeSamples, Entry, Gauges, Record, Source, Unseen};
 use crate::station::search::Case;
 
 /// A store is named once its state is unsure by this share of its range.
@@ -66,6 +66,12 @@ pub struct Amiss<'a> {
 
 impl State {
     pub(super) fn take_charges(&mut self) {
+        let (stores, samples) = (&self.revision.charges.stores, &self.record.samples.charges);
+        if samples.keys().any(|id| stores.get(id).is_none()) {
+            let mut samples = ChargeSamples::clone(samples);
+            samples.retain(|id, _| stores.get(id).is_some());
+            self.note(Entry::ChargeSamples(samples.into()));
+        }
         self.gauge(Undated::Documents(self.revision.charges.clone()));
     }
 

@@ -154,6 +154,11 @@ fn first_files_are_mended_in_place_and_only_then_moved() {
     ] {
         fs::write(path(name), text).unwrap();
     }
+    // Its sender's clock is fast, which doesn't make it old.
+    let meter = fs::File::open(path("meter.csv")).unwrap();
+    meter
+        .set_modified(SystemTime::now() + Duration::from_hours(1))
+        .unwrap();
     rig.restart_with(&config);
     assert!(
         rig.digest()

@@ -123,6 +123,15 @@ fn each_stores_own_file_counts_after_a_stop() {
     }
 }
 
+#[test]
+fn a_reading_may_come_before_the_devices_that_have_its_store() {
+    let plant = Plant::new([1.0; 2], [0.0; 2]);
+    plant.rig.put("charge.csv", &plant.reading("c", -6.0, 0.25));
+    plant.read();
+    plant.edit_devices("farm,", "c,2,battery,1,0.3,,2,0.5,,,\nfarm,");
+    assert_eq!(plant.believed("c"), Some(0.25));
+}
+
 #[tokio::test]
 async fn one_stores_reading_over_a_restart_says_nothing_of_the_others() {
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);

@@ -83,9 +83,9 @@ fn a_charger_whose_reading_is_gone_does_not_count_as_never_read() {
         let text = format!("time,id,mwh\n{},vans,-0.25", plant.now());
         let sample = ("vans".into(), plant.now(), -0.25);
         match cause {
-            // A document would outlast the journal.
-            "damage" => drop(plant.rig.station.take_charges(&[sample]).unwrap()),
-            _ => plant.rig.put("charge.csv", &text),
+            "clock set" => plant.rig.put("charge.csv", &text),
+            // A document's reading would not be gone.
+            _ => drop(plant.rig.station.take_charges(&[sample]).unwrap()),
         }
         plant.rig.guard();
         if cause == "clock set" {
