@@ -73,6 +73,11 @@ impl Station {
         let above = above.unwrap_or_default();
         match (incarnation, &self.pair) {
             (Some(incarnation), _) => Ok(Numbering { incarnation, above }),
+            // No other copy numbers its files, so its senders needn't wait for the registry.
+            (None, None) if !is_waiting => Ok(Numbering {
+                incarnation: 0,
+                above,
+            }),
             (None, Some(pair)) if is_waiting => Err(Answer::Elsewhere(format!(
                 "{file}: this copy is the standby. Send it to the active one, which this one \
                  reaches at {}, or number it and send it to either",
