@@ -47,3 +47,16 @@ The gateway's readings were files too, marked by a digest in their header. They 
 ## A slow disk
 
 At first a document was judged only once it was synced. With syncs of 4 s, outputs that a new forecast had made wrong then stood for 10.3 s, at 172% of a line's rating. So a second loop, which never writes, reads each document that has had its marker for two of its polls. That one counts at once. Nothing is retired meanwhile, since a power cut could still lose it.
+
+## A busy feed
+
+A verification first looks at the folder, so that a document from a moment ago counts. That look waited for the inlet, which a busy feed always has in a sync. It now uses the loop that never writes.
+
+One small area got about 37 readings a second through its folder, in three of six cycles. The times run from when a script saw the cycle end until it saw the result, in steps of 0.05 s. The build was unoptimised, and the machine was shared, so they show only the direction.
+
+| look | no feed | busy feed |
+| --- | --- | --- |
+| Through the inlet | 0.21, 0.01, 0.00 s | 0.29, 0.14, 0.13 s |
+| Read-only | 0.06, 0.01, 0.01 s | 0.06, 0.06, 0.06 s |
+
+Each reading took about 7 ms of processor time, and `kept` held at most 15 files when it was counted.

@@ -352,7 +352,7 @@ impl Site for Arc<Station> {
             self.compare_clocks().await;
         }
         // A document that came a moment ago is part of the input as it is now.
-        self.take_in().await;
+        self.glimpse().await;
         if setting.is_live {
             let (start, basis) = (setting.start, self.ask(State::basis).await);
             _ = timeout(

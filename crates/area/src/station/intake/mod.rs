@@ -163,9 +163,15 @@ impl Station {
     /// Judges whatever is ready in the folder, unless that can't be read.
     pub(super) async fn take_in(self: &Arc<Self>) {
         if timeout(KEEPING, self.inlet().look()).await.is_err() {
-            _ = timeout(GIVING_UP, self.read_early(true)).await;
+            self.glimpse().await;
         }
         self.intake.has_looked.store(true, SeqCst);
+        self.blocking(Station::judge).await;
+    }
+
+    /// The same with no wait for a sync, which a busy feed would always have under way.
+    pub(super) async fn glimpse(self: &Arc<Self>) {
+        _ = timeout(GIVING_UP, self.read_early(true)).await;
         self.blocking(Station::judge).await;
     }
 
