@@ -22,6 +22,8 @@ pub(crate) const GENEROUS: &str = ledger::AreaStatus::GENEROUS;
 pub(crate) const UNSAFE_BAND: &str = "unsafe_band";
 /// What the registry finds wrong with the plant. This warning and those below fail its health.
 pub(crate) const PLANT: &str = "plant";
+/// The meter is far from what the forecast would make.
+pub(crate) const CONTRADICTED: &str = "meter";
 pub(crate) const CUT_OFF: &str = "registry";
 /// A sender's numbers have fallen, or it has used one twice.
 pub(crate) const REVISIONS: &str = "revisions";
@@ -165,9 +167,16 @@ impl Status {
         let kept = danger
             .into_iter()
             .chain(
-                [UNSAFE_BAND, REVISIONS, STANDBY, TWIN, GENEROUS]
-                    .into_iter()
-                    .filter_map(warning),
+                [
+                    CONTRADICTED,
+                    UNSAFE_BAND,
+                    REVISIONS,
+                    STANDBY,
+                    TWIN,
+                    GENEROUS,
+                ]
+                .into_iter()
+                .filter_map(warning),
             )
             .chain(refused)
             .take(ledger::MAX_ALARMS);
@@ -219,7 +228,10 @@ impl Status {
 
     /// The most pressing thing that needs an operator, if any does.
     pub fn trouble(&self) -> Option<String> {
-        self.own_trouble().or(self.warnings.get(PLANT).cloned())
+        let of_plant = [CONTRADICTED, PLANT]
+            .into_iter()
+            .find_map(|it| self.warnings.get(it));
+        self.own_trouble().or(of_plant.cloned())
     }
 
     /// The same, of what another copy might be free of.
@@ -232,7 +244,8 @@ impl Status {
             .or(self.uncertified.clone())
             .or(refused)
             // Files that lack a limit are for the exchange to judge, and may stay so for good.
-            .or((self.alarms().into_iter()).find_map(|it| (it.0 != GENEROUS).then_some(it.1)))
+            .or((self.alarms().into_iter())
+                .find_map(|it| (![GENEROUS, CONTRADICTED].contains(&&*it.0)).then_some(it.1)))
             .or(waiting)
             .or(self.warnings.get(CUT_OFF).cloned())
     }

@@ -144,6 +144,11 @@ impl<'a> Flows<'a> {
         )
     }
 
+    /// Each bus's, in a solved lane.
+    pub fn voltages(&self, lane: usize) -> Vec<Complex> {
+        self.voltages.iter().map(|it| it.lane(lane)).collect()
+    }
+
     /// The limit that each solved lane keeps worst.
     pub fn worst_limits(&self) -> [Excess; LANES] {
         self.day.flow.worst_limits(&self.voltages)

@@ -5,13 +5,14 @@
 
 use std::cell::{Cell, OnceCell};
 
-use certificate::physics::Budget;
+use certificate::physics::{Budget, Model};
 use certificate::{ALLOWED_MISS, Failure, Judge};
 use grid::{Complex, Day};
 
 use crate::Reserves;
 use crate::lane::Lane;
 use crate::lapse::Change;
+use crate::reserves::Case;
 
 pub struct Afresh<'a> {
     day: &'a Day,
@@ -76,13 +77,13 @@ impl<'a> Afresh<'a> {
 
     /// About the room that mended outputs need for that.
     pub fn reserves(&self, period: usize) -> Option<Reserves> {
-        let day = self.day_for(period, || true)?;
-        let judge = Judge::of_period(day, period);
-        Some(Reserves::of(
-            day,
-            &judge.model()?.pieces(),
-            &[(period, false)],
-        ))
+        self.reserves_of(&[(period, false)])
+    }
+
+    /// The same with a case in each lane. The first decides whether they need any.
+    pub fn reserves_of(&self, cases: &[Case]) -> Option<Reserves> {
+        let day = self.day_for(cases[0].0, || true)?;
+        Some(Reserves::of(day, &Model::new(day).ok()?.pieces(), cases))
     }
 
     /// The day to prove a period's outputs for. `None` if they need no proof of their own.

@@ -13,9 +13,9 @@ use crate::search::Spot;
 use crate::trim::{Anchor, Freedom};
 
 /// Voltages at which some busbar is at an end of the band.
-struct Extreme {
-    voltages: Vec<f64>,
-    day: Day,
+pub struct Extreme {
+    pub voltages: Vec<f64>,
+    pub day: Day,
     stand: Stand,
 }
 
@@ -127,7 +127,7 @@ fn candidates(
 }
 
 /// All busbars at one end, or one at an end and the others together at the other or half way.
-fn extremes(day: &Day) -> Vec<Extreme> {
+pub fn extremes(day: &Day) -> Vec<Extreme> {
     let (count, [low, high]) = (day.split_busbars.len().max(1), day.band);
     let mut all: Vec<Vec<f64>> = Vec::new();
     let middle = day.middle_voltage();

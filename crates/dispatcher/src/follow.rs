@@ -10,7 +10,7 @@ use crate::lane::{self, Lane};
 use crate::lapse::Change;
 use crate::mending::Mending;
 use crate::trim::Anchor;
-use crate::{Carried, Outputs};
+use crate::{Carried, Outputs, Pause, Request};
 
 const REACH: &str = "the reach of its devices";
 
@@ -34,6 +34,8 @@ pub struct Course<'a> {
     pub changes: &'a [Change],
     /// From this period on, outputs need room for forecast error even where the proof has lapsed.
     pub roomy_from: usize,
+    /// Only work in the background has one.
+    pub pause: Option<Pause<'a>>,
 }
 
 /// How far one try at a series got.
@@ -120,6 +122,21 @@ impl Course<'_> {
             .unwrap_or(blended)
     }
 
+    /// The cheapest outputs at its voltages, given some that are `known` to make the exchanges there.
+    pub fn cheapest(&self, exchanges: &[[f64; 2]], known: Outputs) -> Outputs {
+        let request = Request {
+            voltage: self.voltages[0],
+            is_running: false,
+            ..Request::new(self.day, exchanges, Some(self.evidence))
+        };
+        request.cheapest(&known, None).unwrap_or(known)
+    }
+
+    /// Lets other work go first. Returns whether the search is still wanted.
+    pub fn goes_on(&self) -> bool {
+        self.pause.is_none_or(|it| it().is_continue())
+    }
+
     /// A setpoint may pass its facets by a solver's tolerance, and a blend may miss it by a little.
     /// A store sums those errors over the day, which can be too much for the period in which it
     /// meets a limit. A second try then spreads them over the periods before.
@@ -154,6 +171,13 @@ impl Course<'_> {
         let places = blender::places(day, evidence);
         let mut buffers = <[Vec<u8>; LANES]>::default();
         for first in (from..day.periods).step_by(LANES) {
+            if !self.goes_on() {
+                return Err(Failure {
+                    period: first,
+                    limit: "a search that was abandoned".into(),
+                    shortfall_mw: 0.0,
+                });
+            }
             let periods = first..day.periods.min(first + LANES);
             let opened = periods.zip(&mut buffers).map(|page @ (period, _)| {
                 Opened::new(day, evidence, places.as_deref(), page, self.overlooked)

@@ -1,12 +1,12 @@
 //! Searches each period's triangulation for the blend that makes its setpoint, with a period in each lane.
 
 use certificate::{
-    ALLOWED_MISS, Case, FREE_NUDGE_MVA, Flows, LANES, POLES, PerPole, Triangulation, USE,
+    ALLOWED_MISS, Case, Evidence, FREE_NUDGE_MVA, Flows, LANES, POLES, PerPole, Triangulation, USE,
     power_range,
 };
 use grid::{Complex, Day, Period};
 
-use crate::blender::{Blender, Opened, Stand};
+use crate::blender::{self, Blender, Opened, Stand};
 use crate::mend::Mender;
 use crate::search::{self, Spot, Surface};
 use crate::trim::{Anchor, Freedom, Trim};
@@ -87,6 +87,22 @@ pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
             lane.stand(lane.best.0);
         }
     }
+}
+
+/// About the blends of the periods after the first, at the middle of the band. No power flow has
+/// judged them, so they only show what the day needs of the stores.
+pub fn sketch(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Vec<Vec<Complex>> {
+    let (places, mut buffer) = (blender::places(day, evidence), Vec::new());
+    let stand = Stand::new(day, &[day.middle_voltage()]);
+    let periods = setpoints.iter().enumerate().take(day.periods).skip(1);
+    let blend = |(period, setpoint): (usize, &Vec<f64>)| {
+        (setpoint.len() >= 2 && setpoint.iter().all(|it| it.is_finite())).then_some(())?;
+        let opened = Opened::new(day, evidence, places.as_deref(), (period, &mut buffer), 0.0)?;
+        let mut lane = Lane::new(day, &opened, setpoint, &stand);
+        lane.stand(lane.surface.locate(lane.target, lane.spot));
+        (!lane.is_damaged()).then_some(lane.outputs)
+    };
+    periods.map_while(blend).collect()
 }
 
 impl<'a> Lane<'a> {
@@ -205,6 +221,7 @@ impl<'a> Lane<'a> {
             powers: &Vec::from_iter(powers),
             target: self.own_target(),
             room: None,
+            may_spend: &|_| true,
         };
         match mender.mend(&self.outputs) {
             Some(outputs) => (outputs, FAIR_MISS),

@@ -35,7 +35,7 @@ impl Change {
         let (Self::Foreseen(all) | Self::Unforeseen(all)) = self else {
             return vec![figures];
         };
-        let mut choices = vec![figures; 2];
+        let mut choices = vec![figures; if all.is_empty() { 1 } else { 2 }];
         for (figures, takes_old) in choices.iter_mut().zip([true, false]) {
             for &ErrorLeft {
                 bus,

@@ -7,6 +7,7 @@
 mod afresh;
 mod anchors;
 mod blender;
+mod cheapest;
 mod columns;
 mod ends;
 mod fit;
@@ -21,9 +22,13 @@ mod trade;
 mod trim;
 mod wishes;
 
+pub use cheapest::Request;
 pub use columns::complete;
 pub use fit::fit_stores;
+pub use lane::sketch;
 pub use reserves::Reserves;
+
+use std::ops::ControlFlow;
 
 use certificate::{ALLOWED_MISS, Evidence, Failure};
 use grid::{Complex, Day};
@@ -33,6 +38,10 @@ use self::follow::Course;
 
 /// Each period's output of each of the day's flexible devices, per unit.
 type Outputs = Vec<Vec<Complex>>;
+
+/// A long search calls it between its steps. It may block to let other work go first, or end the search.
+pub type Pause<'a> = &'a dyn Fn() -> ControlFlow<()>;
+pub const NO_PAUSE: Pause = &|| ControlFlow::Continue(());
 
 /// How far a series could be followed.
 #[derive(Debug, Default)]
@@ -74,7 +83,7 @@ pub enum Refusal {
     Failed(#[from] Failure),
 }
 
-/// Works out the outputs for a series of exchanges, in MW and Mvar, at one interface voltage.
+/// Works out the cheapest outputs for a series of exchanges, in MW and Mvar, at one interface voltage.
 pub fn dispatch(
     day: &Day,
     summary: &Summary,
@@ -143,6 +152,7 @@ pub fn dispatch_at(
         blended: None,
         changes: &lapse::changes(day, evidence),
         roomy_from: day.periods,
+        pause: None,
     };
     let anchors = &course.anchors();
     let mut course = Course { anchors, ..course };
@@ -165,19 +175,39 @@ pub fn dispatch_at(
             outputs = follow(course);
         }
     }
-    let outputs = outputs?;
-    course.check_trade(exchanges)?;
-    Ok(outputs)
+    let (blends, is_cheap) = (outputs?, course.may_be_cheap(exchanges));
+    course.check_trade(exchanges, is_cheap)?;
+    let day = apart.as_ref().unwrap_or(day);
+    Ok(match is_cheap {
+        true => Course { day, ..course }.cheapest(exchanges, blends),
+        false => blends,
+    })
 }
 
-/// Works out the outputs for a schedule's setpoints, which have a value for every column, and checks
+/// Works out outputs for a schedule's setpoints, which have a value for every column, and checks
 /// them at the middle of the band. `day` is the area as it is now, which may differ from the proof's.
+/// They show that it can be carried, and a [`Request`] makes them cheap.
 pub fn verify(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Result<Outputs, Failure> {
     verify_while(day, evidence, setpoints).whole()
 }
 
 /// The same, with the outputs of every period before the first that fails.
 pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Carried {
+    carry(day, evidence, setpoints, None)
+}
+
+/// The same where no verdict rests on it. It gives up sooner on stores that fall short, and at once if
+/// the `pause` says so.
+pub fn verify_at_leisure(
+    day: &Day,
+    evidence: &Evidence,
+    setpoints: &[Vec<f64>],
+    pause: Pause,
+) -> Carried {
+    carry(day, evidence, setpoints, Some(pause))
+}
+
+fn carry(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>], pause: Option<Pause>) -> Carried {
     let is_whole = |setpoint: &&Vec<f64>| {
         setpoint.len() >= 2 && setpoint.iter().all(|value| value.is_finite())
     };
@@ -210,6 +240,7 @@ pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> C
         changes: &lapse::changes(day, evidence),
         // The caller proves the first across the whole band, and may have to make do with less.
         roomy_from: 1,
+        pause,
     };
     course.or_as_proved(|it| it.follow(&exchanges))
 }

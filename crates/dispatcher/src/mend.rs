@@ -12,6 +12,8 @@ const CLUSTERS: [usize; 2] = [1, 12];
 const MOST_STEPS: usize = 8;
 /// The limits that a step looks at, from the worst kept on.
 const MOST_LIMITS: usize = 200;
+/// Each takes about as long as so many buses of a power flow.
+const LIMIT_WORK: usize = 10;
 /// How far inside them it aims, per unit.
 const MARGIN: f64 = 1e-6;
 /// How far the exchange may miss, in MVA.
@@ -32,6 +34,8 @@ pub struct Mender<'a> {
     pub target: Complex,
     /// What to leave at each limit for a proof, and the multiple of that.
     pub room: Option<(&'a Reserves, f64)>,
+    /// Hears the work of each step, about in buses solved, and may end the search.
+    pub may_spend: &'a dyn Fn(usize) -> bool,
 }
 
 /// A solved power flow.
@@ -69,6 +73,7 @@ impl Mender<'_> {
     fn descend(&self, mut outputs: Vec<Complex>, clusters: &[Vec<usize>]) -> Option<Vec<Complex>> {
         let mut voltages = self.day.flow.cold_start();
         for _ in 0..MOST_STEPS {
+            (self.may_spend)(voltages.len()).then_some(())?;
             for (device, output) in outputs.iter_mut().enumerate() {
                 *output = self.lawful(device, *output);
             }
@@ -79,6 +84,9 @@ impl Mender<'_> {
                 return Some(outputs);
             }
             let moves = self.moves(&outputs, clusters);
+            let limits = state.excesses.len().min(MOST_LIMITS);
+            (self.may_spend)(moves.len() * (state.voltages.len() + LIMIT_WORK * limits))
+                .then_some(())?;
             for (one, share) in moves.iter().zip(self.shares(&outputs, &state, &moves)?) {
                 one.apply(&mut outputs, share);
             }

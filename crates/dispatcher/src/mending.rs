@@ -2,6 +2,8 @@
 //!
 //! Where only the stores' energy stands in the way, it steps back, and has the period before prepare them.
 
+use std::cell::Cell;
+
 use certificate::{Devices, Failure, Flows, Judge};
 use grid::{Complex, Period};
 
@@ -17,6 +19,8 @@ use crate::{Carried, Reserves};
 const ROOMS: [f64; 7] = [1.0, 0.85, 0.7, 2.0, 0.5, 0.25, 0.1];
 /// In the whole day. It bounds the time that a failure takes.
 const MOST_STEPS_BACK: usize = 48;
+/// What work in the background may [spend](Mender::may_spend) on a day. It is about one summary's of 2,000 buses.
+const MOST_WORK_AT_LEISURE: usize = 20_000_000;
 /// Of the search for the least preparation.
 const HALVINGS: usize = 4;
 
@@ -26,6 +30,7 @@ pub struct Mending<'a> {
     course: &'a Course<'a>,
     exchanges: &'a [[f64; 2]],
     afresh: &'a Afresh<'a>,
+    may_spend: &'a dyn Fn(usize) -> bool,
     done: Try,
     /// Before each period so far, and after the last.
     devices: Vec<Devices<'a>>,
@@ -36,7 +41,13 @@ pub struct Mending<'a> {
 
 impl Mending<'_> {
     pub fn follow(course: &Course, exchanges: &[[f64; 2]]) -> Carried {
+        let spent = Cell::new(0);
+        let may_spend = |work| {
+            spent.set(spent.get() + work);
+            course.pause.is_none() || spent.get() <= MOST_WORK_AT_LEISURE && course.goes_on()
+        };
         let mut own = Mending {
+            may_spend: &may_spend,
             course,
             exchanges,
             afresh: &course.afresh(),
@@ -89,6 +100,7 @@ impl Mending<'_> {
             powers: &powers,
             target: lane.own_target(),
             room: None,
+            may_spend: self.may_spend,
         };
         let start = self.wishes.get(period).unwrap_or(&blend).to_vec();
         // A running area holds its first period to the whole band.
@@ -100,7 +112,7 @@ impl Mending<'_> {
             Some(self.settle(period, (lane, &figures), flows))
         });
         let verdict = verdict.unwrap_or(Err(failure));
-        if verdict.is_err() && afresh.begins_appeals(period) {
+        if verdict.is_err() && (self.may_spend)(0) && afresh.begins_appeals(period) {
             lane.outputs = blend;
             return self.carry(period, lane, flows);
         }

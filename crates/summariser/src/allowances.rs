@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use certificate::outer::noise_of;
 use certificate::{Classes, Frame, Headroom, PerClass, Role};
 use grid::Day;
 
@@ -108,6 +109,22 @@ pub fn frames(
         baselines.into_iter().enumerate().map(frame).collect(),
         portions,
     )
+}
+
+/// Frames with no classes, less the energy by which a routine reading may move each store.
+pub fn with_room_for_noise(day: &Day, frames: &[Frame]) -> Vec<Frame> {
+    let less = |allowances: &[f32]| {
+        let stores = allowances.iter().zip(&day.stores);
+        stores
+            .map(|(&own, store)| shorten(f64::from(own) - noise_of(store)))
+            .collect()
+    };
+    let frame = |frame: &Frame| Frame {
+        up: less(&frame.up),
+        down: less(&frame.down),
+        ..frame.clone()
+    };
+    frames.iter().map(frame).collect()
 }
 
 /// Chargers can often move far less than their pattern in one period, and are booked no more than they need.

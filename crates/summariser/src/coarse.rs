@@ -14,7 +14,7 @@ use crate::attempt::Attempts;
 use crate::centres::Centre;
 use crate::point::{Point, Scribe};
 use crate::sketch::Sketch;
-use crate::{Error, Run, WarmStart};
+use crate::{Error, Run, WarmStart, allowances};
 
 /// At a tip, a store may spend its headroom in two hours. A higher level reaches further, but loses
 /// more of what the stores can give over the whole day.
@@ -77,14 +77,15 @@ impl Run<'_> {
         let mut keys: Vec<usize> = (0..day.periods).map(|period| self.key(period)).collect();
         keys.sort_unstable();
         keys.dedup();
-        let boundaries = self.trace_boundaries(&keys)?;
+        let frames = allowances::with_room_for_noise(day, &self.frames);
+        let boundaries = self.trace_boundaries(&keys, &frames)?;
 
         let prices = Default::default();
-        let mut attempts = Attempts::new(self, &self.frames, &prices, STANDING_USE);
+        let mut attempts = Attempts::new(self, &frames, &prices, STANDING_USE);
         let mut proven = Vec::new();
         for period in 0..day.periods {
             self.meter.pulse()?;
-            let scribe = &mut self.scribe(period, &self.frames[period]);
+            let scribe = &mut self.scribe(period, &frames[period]);
             let boundary = &boundaries[keys.partition_point(|&key| key < self.key(period))];
             let sketch = self.sketch(scribe, boundary);
             let attempt = attempts.prove(scribe, &sketch, &mut |_, _| ())?;
@@ -103,16 +104,20 @@ impl Run<'_> {
     }
 
     /// Each key period's boundary. A witness is missing where the tracer found nothing of use.
-    fn trace_boundaries(&self, keys: &[usize]) -> Result<Vec<Vec<Option<Stance>>>, Error> {
+    fn trace_boundaries(
+        &self,
+        keys: &[usize],
+        frames: &[Frame],
+    ) -> Result<Vec<Vec<Option<Stance>>>, Error> {
         let day = self.day;
         let has_headroom = |frame: &Frame| frame.up.iter().chain(&*frame.down).any(|it| *it > 0.0);
-        let roles = match self.frames.iter().any(has_headroom) {
+        let roles = match frames.iter().any(has_headroom) {
             true => [GROUND, Role::Share(TIP_LEVEL)],
             false => [GROUND; 2],
         };
         let figures: Vec<Period> = keys.iter().map(|&key| day.period(key)).collect();
         let powers = |(&key, figures): (&usize, &Period)| {
-            roles.map(|role| self.frames[key].powers(day, figures, role))
+            roles.map(|role| frames[key].powers(day, figures, role))
         };
         let powers: Vec<_> = keys.iter().zip(&figures).map(powers).collect();
         // One direction after another, so that a lane mostly moves only through time.
@@ -134,7 +139,7 @@ impl Run<'_> {
             }
         })?;
         let boundary = |(index, figures): (usize, &Period)| {
-            let mut scribe = self.scribe(keys[index], &self.frames[keys[index]]);
+            let mut scribe = self.scribe(keys[index], &frames[keys[index]]);
             let stance = |(Traced { witness, .. }, (_, is_tip)): (&Traced, (f64, bool))| {
                 let role = roles[usize::from(is_tip)];
                 let ([p, q], outputs) = (witness.exchange, &witness.ends[0].outputs);

@@ -137,9 +137,21 @@ impl Station {
     pub(super) fn work(&self, job: Job) {
         match job {
             Job::Search(number, urgency, search) => {
-                let _turn = self.await_turn(urgency);
-                let found = search.run(|cause| self.post.send(Event::Cause(number, cause)));
-                self.post.send(Event::Found(number, found.into()));
+                let warn = |cause| self.post.send(Event::Cause(number, cause));
+                let wanted = search.wanted.clone();
+                let is_wanted = || wanted.strong_count() > 0;
+                let found = match urgency {
+                    Urgency::Outlook => {
+                        (self.solver).at_leisure(&is_wanted, |pause| search.run(pause, warn))
+                    }
+                    _ => {
+                        let _turn = self.await_turn(urgency);
+                        Some(search.run(dispatcher::NO_PAUSE, warn))
+                    }
+                };
+                found
+                    .into_iter()
+                    .for_each(|it| self.post.send(Event::Found(number, it.into())));
             }
             Job::Write(writing) => self.write(writing),
             Job::Draft(urgency, output) => {

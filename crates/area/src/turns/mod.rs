@@ -46,6 +46,8 @@ pub enum Urgency {
     FirstSummary,
     /// It has a coarse summary.
     Refinement,
+    /// Outputs for the periods after the first, which nobody follows.
+    Outlook,
     /// Its input keeps changing, so this work will probably be abandoned.
     Speculation,
 }

@@ -36,7 +36,11 @@ impl Checker<'_> {
         }
         let frames: Vec<&Frame> = periods.iter().map(ProvenPeriod::frame).collect();
         let gains: Vec<&[Gains]> = periods.iter().map(|proven| &proven.gains[..]).collect();
-        let accounts = Accounts::open(day, &frames)?.booking(day, frames[0], &gains);
+        let accounts = match quality {
+            Quality::Coarse => Accounts::open_with_room(day, &frames),
+            Quality::Full => Accounts::open(day, &frames),
+        };
+        let accounts = accounts?.booking(day, frames[0], &gains);
         let offers: Vec<Offer> = periods.iter().map(ProvenPeriod::offer).collect();
         let errors = energy::errors(&accounts, &offers).ok_or(Rejected::Overdrawn)?;
         let publish = |(index, (proven, error_mva))| {

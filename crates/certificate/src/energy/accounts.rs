@@ -6,6 +6,7 @@ use grid::Day;
 
 use super::rounding::{in_few_ratios, round_up};
 use super::{Classes, Gains, Headroom, Layout, MOST_POLES, PerClass};
+use crate::outer::noise_of;
 use crate::{Frame, Rejected};
 
 /// How far rounding may take a baseline past an energy limit, in per-unit hours.
@@ -45,7 +46,27 @@ struct Stores<'a> {
 impl Accounts {
     /// Grants each class all the headroom that its stores have in step. No pole is booked yet.
     pub fn open(day: &Day, frames: &[&Frame]) -> Result<Self, Rejected> {
-        let stores = Stores::new(day, frames)?;
+        Self::grant(Stores::new(day, frames)?)
+    }
+
+    /// The same for a coarse summary, whose allowances leave each store its [noise](noise_of). The links then do too.
+    pub(crate) fn open_with_room(day: &Day, frames: &[&Frame]) -> Result<Self, Rejected> {
+        let mut stores = Stores::new(day, frames)?;
+        let noises = Vec::from_iter(day.stores.iter().map(noise_of));
+        for (side, periods) in stores.headroom.0.iter_mut().enumerate() {
+            let mut largest = vec![0.0_f64; noises.len()];
+            for (headroom, frame) in periods.iter_mut().zip(frames) {
+                for (store, own) in headroom.iter_mut().enumerate() {
+                    largest[store] = largest[store].max(frame.allowances(side)[store].into());
+                    *own = own.min(largest[store]).max(*own - noises[store]);
+                }
+            }
+        }
+        Self::grant(stores)
+    }
+
+    fn grant(stores: Stores) -> Result<Self, Rejected> {
+        let frames = stores.frames;
         let classes = frames[0].patterns.len();
         let mut entries = vec![[Entry::default(); 2]; frames.len()];
         for side in 0..2 {

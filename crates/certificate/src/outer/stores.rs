@@ -12,6 +12,11 @@ const KEPT_BITS: u32 = 8;
 /// that a meter's noise doesn't void them.
 pub const CHARGE_NOISE: f64 = 0.002;
 
+/// That much of one store's energy.
+pub fn noise_of(store: &Store) -> f64 {
+    CHARGE_NOISE * (store.energy_max[0] - store.energy_min[0])
+}
+
 /// A store whose energy leaves it less than its power.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Curbed {

@@ -69,3 +69,20 @@ fn it_keeps_most_of_what_a_whole_day_can_use_and_leaves_the_full_one_unchanged()
         assert!(kept > 0.8, "seed {seed} keeps {kept}");
     }
 }
+
+/// A nearly empty battery has little headroom, of which a meter's noise is a large share.
+#[test]
+fn it_covers_a_reading_that_moves_each_store_by_its_noise() {
+    let day = feeder::day(&[SOLAR, BATTERY, "low,4,battery,1,0.3,,2,0.03,0.93,,"]);
+    let coarse = Run::new(&day, Spool::default(), &())
+        .unwrap()
+        .coarse()
+        .unwrap();
+    let covers = |times: f64| {
+        let mut read = day.clone();
+        (read.stores.iter_mut())
+            .for_each(|it| it.energy += times * certificate::outer::noise_of(it));
+        certificate::covers(&read, coarse.summary(), coarse.evidence())
+    };
+    assert_eq!([-3.0, -1.0, 1.0].map(covers), [false, true, true]);
+}

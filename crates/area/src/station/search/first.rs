@@ -4,6 +4,7 @@
 use certificate::{ALLOWED_MISS, Dispatch, Failure, Judge};
 use grid::{Complex, Day};
 
+use super::cheap;
 use super::plain::Plain;
 use crate::station::record::gain::{self, Gains};
 
@@ -34,7 +35,7 @@ pub struct Unheld {
 }
 
 impl First {
-    fn judged(day: &Day, dispatch: Dispatch, grade: Grade) -> Result<Self, Failure> {
+    pub fn judged(day: &Day, dispatch: Dispatch, grade: Grade) -> Result<Self, Failure> {
         let made = judge(day, grade).keeps(&dispatch)?;
         Ok(Self {
             dispatch,
@@ -158,7 +159,8 @@ impl First {
             .map_err(|it| failure(format!("its limits: {it}"), summariser::least_overload(day)));
         match held.and_then(|held| Self::judged(day, held.outputs, Grade::Scheduled)) {
             Ok(held) if held.miss(exchange) <= ALLOWED_MISS => {
-                Ok(held.steadied(day, exchange).unwrap_or(held))
+                let better = cheap::held(day, &held, exchange);
+                Ok((better.or_else(|| held.steadied(day, exchange))).unwrap_or(held))
             }
             Ok(held) => {
                 let Complex { re: p, im: q } = held.made;

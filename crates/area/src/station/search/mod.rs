@@ -1,25 +1,27 @@
 //! From a schedule, and the newest input, to what the devices can be told. All of it is pure, and slow.
 
 mod case;
+mod cheap;
 pub mod first;
 pub mod plain;
 mod rest;
 mod verify;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use certificate::{ALLOWED_MISS, Dispatch, Failure, Judge};
-use dispatcher::Carried;
+use dispatcher::{Carried, Pause};
 use grid::{Complex, Day, Store};
 
 pub use case::Case;
+use cheap::Cheap;
 pub use first::First;
 use first::{Grade, Unheld};
 pub use rest::Rest;
 pub use verify::{Checked, verify};
 
 use super::outputs::{Output, Told};
-use super::record::{Duty, Orders, Schedule};
+use super::record::{Duty, Orders};
 use crate::Alarm;
 
 /// Ends an alarm whose period has `unscheduled` outputs.
@@ -38,6 +40,8 @@ pub struct Decision {
     pub shortfall: Option<Alarm>,
     /// Whether later periods have yet to be tried.
     pub is_partial: bool,
+    /// Every period's outputs, if the later ones are safe but have yet to be made cheap.
+    pub rough: Option<Arc<[Vec<Complex>]>>,
 }
 
 /// What a search found: the first period's outputs, any later ones, and why they end.
@@ -76,6 +80,7 @@ impl Decision {
             output: Output::hold(orders.cycle, orders.start).into(),
             shortfall,
             is_partial: false,
+            rough: None,
         }
     }
 
@@ -105,6 +110,11 @@ impl Decision {
         }
         (decision.case, decision.first) = (Some(case), found.first);
         decision
+    }
+
+    /// Whether a search for its own input would leave its later periods as they are.
+    pub fn is_final(&self) -> bool {
+        !self.is_partial && self.rough.is_none()
     }
 
     pub fn answers(&self, case: &Case) -> bool {
@@ -156,16 +166,27 @@ pub struct Search {
     pub must_stay: bool,
     /// What an earlier process left, which counts as standing if nothing else does.
     pub inherited: Option<Arc<Told>>,
+    /// The [rough](Decision::rough) outputs for this same input, which start with the standing ones.
+    pub rough: Option<Arc<[Vec<Complex>]>>,
+    /// A search for the whole day ends once nothing holds this.
+    pub wanted: Weak<()>,
 }
 
 impl Search {
     /// If the proof can't carry the first period, `warn` hears why before the slow search for other outputs.
-    pub fn run(mut self, warn: impl FnOnce(Alarm)) -> Decision {
+    /// What it finds for the later periods means nothing once the `pause` has ended it.
+    pub fn run(mut self, pause: Pause, warn: impl FnOnce(Alarm)) -> Decision {
         let (orders, day) = (self.orders.clone(), self.rest.day(None));
         self.standing = self.standing.or_else(|| self.inherited.as_ref()?.on(&day));
         let mut found = match &orders.schedule {
             Some(schedule) => {
-                self.carry(&day, schedule, |it| warn(Alarm::of(orders.cycle, &day, it)))
+                let cheap = Cheap {
+                    schedule,
+                    is_brief: false,
+                    pause,
+                };
+                let warn = |it: &Failure| warn(Alarm::of(orders.cycle, &day, it));
+                (self.refine(&day, cheap)).unwrap_or_else(|| self.carry(&day, cheap, warn))
             }
             None => {
                 let mut breach = breach_on_plan(&day);
@@ -205,14 +226,34 @@ impl Search {
         standing.is_safe(&own.day(None)).then_some(standing)
     }
 
-    fn carry(&self, day: &Day, schedule: &Schedule, warn: impl FnOnce(&Failure)) -> Found {
+    /// Makes the later periods of rough outputs cheap.
+    fn refine(&self, day: &Day, cheap: Cheap) -> Option<Found> {
+        let (rough, first) = (
+            self.rough.as_ref().filter(|_| self.is_whole)?,
+            self.standing.clone()?,
+        );
+        let later = cheap.after(day, &first, rough);
+        Some(Found {
+            first: Some(first),
+            later: later.unwrap_or_else(|| rough[1..].to_vec()),
+            failure: None,
+        })
+    }
+
+    fn carry(&self, day: &Day, cheap: Cheap, warn: impl FnOnce(&Failure)) -> Found {
+        let Cheap {
+            schedule, pause, ..
+        } = cheap;
         let carried = schedule
             .evidence
             .as_ref()
             .map(|evidence| match self.is_whole {
-                true => dispatcher::verify_while(day, evidence, &schedule.setpoints),
+                true => dispatcher::verify_at_leisure(day, evidence, &schedule.setpoints, pause),
                 false => dispatcher::verify_first(day, evidence, &schedule.setpoints),
             });
+        if pause().is_break() {
+            return Found::default();
+        }
         if schedule.duty == Duty::Watch && breach_on_plan(day).is_none() {
             let exchange = [0, 1].map(|it| schedule.setpoints[0][it]);
             let without_proof = || Some(*First::hold(day, exchange, None).err()?.failure);
@@ -222,7 +263,7 @@ impl Search {
         if let Some(failure) = carried.failure.as_ref().filter(|it| it.period == 0) {
             warn(failure);
         }
-        let mut found = self.first_period(day, schedule, carried);
+        let mut found = self.first_period(day, cheap, carried);
         found.first = found.first.map(|it| it.with_plain(day, self.must_stay));
         match schedule.duty {
             Duty::Follow => found,
@@ -230,8 +271,9 @@ impl Search {
         }
     }
 
-    fn first_period(&self, day: &Day, schedule: &Schedule, carried: Carried) -> Found {
-        let exchange = [0, 1].map(|it| schedule.setpoints[0][it]);
+    fn first_period(&self, day: &Day, cheap: Cheap, carried: Carried) -> Found {
+        let exchange = [0, 1].map(|it| cheap.schedule.setpoints[0][it]);
+        let known = carried.outputs.clone();
         let (blend, mut found) = split(carried);
         let again = || self.standing.as_ref()?.again(day, exchange);
         if let Some(blend) = blend.as_ref().filter(|_| self.must_stay || !self.is_whole)
@@ -241,14 +283,25 @@ impl Search {
                 (blend.middle[it.device].re - first.dispatch.middle[it.device].re).abs()
             };
             let apart = day.stores.iter().map(apart).sum::<f64>() * day.network.base_mva;
-            if self.is_whole && apart > ALLOWED_MISS {
+            if let Some(later) = cheap.after(day, &first, &known) {
+                found.later = later;
+            } else if self.is_whole && apart > ALLOWED_MISS {
                 found.end_after_first("the first period leaves the stores elsewhere");
             }
             found.first = Some(first);
             return found;
         }
+        let cheapest = blend.as_ref().and_then(|blend| match self.is_whole {
+            true => cheap.day(day, &known),
+            false => Some((cheap.first(day, &blend.middle)?, Vec::new())),
+        });
+        if let Some((first, later)) = cheapest {
+            (found.first, found.later) = (Some(first), later);
+            return found;
+        }
         let cause = match blend.clone().map(|it| First::of_blend(day, it, exchange)) {
             Some(Ok(first)) => {
+                found.later = cheap.after(day, &first, &known).unwrap_or(found.later);
                 found.first = Some(first);
                 return found;
             }

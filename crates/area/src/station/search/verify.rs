@@ -1,9 +1,14 @@
 //! Checking a schedule against the input as it is now.
 
+use std::slice;
+use std::sync::Weak;
+
 use certificate::{ALLOWED_MISS, Evidence, Failure};
-use grid::Day;
+use dispatcher::NO_PAUSE;
+use grid::{Complex, Day};
 use ledger::Verdict;
 
+use super::cheap::{Cheap, Later};
 use super::first::{First, Grade, Unheld, pinned};
 use super::{Decision, Found, RESTATED, Rest, SAFEST_STAND, Search, breach_on_plan, split};
 use crate::agent::Rejection;
@@ -34,8 +39,10 @@ fn verify_either_way(rest: &Rest, changed: &Rest, orders: Orders) -> Outcome {
                 standing: None,
                 must_stay: false,
                 inherited: None,
+                rough: None,
+                wanted: Weak::new(),
             };
-            let decision = search.run(|_| ());
+            let decision = search.run(NO_PAUSE, |_| ());
             let is_safe = decision.shortfall.iter().all(|it| it.period > orders.start);
             let unused = checked.and_then(|it| it.1?.first);
             let is_carried = |(given, unused)| carries_on(rest, changed, &orders, given, unused);
@@ -64,6 +71,7 @@ fn carries_on(rest: &Rest, changed: &Rest, orders: &Orders, given: &First, unuse
     };
     let gains = |on: &Rest, first: &First| gain::of_outputs(&on.case.day, &first.dispatch.middle);
     let assumed = gains(changed, unused);
+    let known = dispatcher::verify(&changed.day(None), evidence, &schedule.setpoints);
     // What a charger gains depends on its figures too.
     [rest, changed].into_iter().all(|truth| {
         let real = gains(truth, given);
@@ -76,7 +84,11 @@ fn carries_on(rest: &Rest, changed: &Rest, orders: &Orders, given: &First, unuse
             store.energy += (real - assumed) / base;
         }
         let day = pinned(&day, &unused.dispatch.middle);
-        dispatcher::verify(&day, evidence, &schedule.setpoints).is_ok()
+        (known.iter()).any(|it| {
+            Cheap::for_result(&day, schedule)
+                .after(&day, unused, it)
+                .is_some()
+        }) || dispatcher::verify(&day, evidence, &schedule.setpoints).is_ok()
     })
 }
 
@@ -106,8 +118,13 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
     let (first, later) = match evidence {
         None => (First::hold(&day, exchange, None), Vec::new()),
         Some(evidence) => {
-            let (blend, found) = split(dispatcher::verify_while(&day, evidence, setpoints));
+            let carried = dispatcher::verify_while(&day, evidence, setpoints);
+            let (known, cheap) = (carried.outputs.clone(), Cheap::for_result(&day, schedule));
+            let (blend, found) = split(carried);
             match (blend, found.failure) {
+                (_, None) if let Some((first, later)) = cheapest(rest, &day, cheap, &known) => {
+                    (Ok(first), later)
+                }
                 (Some(blend), None) => {
                     let first = First::of_blend(&day, blend.clone(), exchange).map_err(|failure| {
                         match First::hold(&day, exchange, Some(blend)) {
@@ -119,10 +136,12 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
                             Err(unheld) => unheld,
                         }
                     });
-                    (
-                        first.and_then(|it| in_time(rest, evidence, setpoints, it)),
-                        found.later,
-                    )
+                    let first = first.and_then(|it| in_time(rest, evidence, setpoints, it));
+                    let later = first
+                        .as_ref()
+                        .ok()
+                        .and_then(|it| cheap.after(&day, it, &known));
+                    (first, later.unwrap_or(found.later))
                 }
                 (_, Some(failure)) if evidence.is_intact() => {
                     let rejection = failed(&failure);
@@ -137,6 +156,7 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
         }
     };
 
+    let is_rough = !later.is_empty() && Cheap::for_result(&day, schedule).is_brief;
     let (found, rejection) = match first {
         Ok(first) => {
             let found = Found {
@@ -166,8 +186,32 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
             )
         }
     };
-    let decision = Decision::new(&orders, case.clone(), found);
+    let rough = (found.first.as_ref()).filter(|_| is_rough && rejection.is_none());
+    let decision = Decision {
+        rough: rough.map(|it| {
+            [slice::from_ref(&it.dispatch.middle), &found.later]
+                .concat()
+                .into()
+        }),
+        ..Decision::new(&orders, case.clone(), found)
+    };
     (Some((orders, Some(decision))), rejection)
+}
+
+/// The cheapest outputs for the whole day, if they carry it [in the time that is left](in_time) too.
+fn cheapest(
+    rest: &Rest,
+    day: &Day,
+    cheap: Cheap,
+    known: &[Vec<Complex>],
+) -> Option<(First, Later)> {
+    let (first, later) = cheap.day(day, known)?;
+    if rest.passed.is_none() || day.stores.is_empty() {
+        return Some((first, later));
+    }
+    let gains = gain::of_outputs(&rest.case.day, &first.dispatch.middle);
+    let later = cheap.after(&rest.day(Some(&gains)), &first, known)?;
+    Some((first, later))
 }
 
 /// In a period that has begun, `first` moves the stores only for the time that is left. The later

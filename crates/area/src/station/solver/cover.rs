@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use certificate::outer::{CHARGE_NOISE, bounds_cover};
+use certificate::outer::{bounds_cover, noise_of};
 use certificate::{Certified, Evidence};
 use grid::Day;
 use summary::{Digest, Summary};
@@ -14,35 +14,60 @@ use crate::station::search::Case;
 pub struct Cover {
     pub case: Case,
     /// The best summary of it so far.
-    certified: Option<(Summary, Evidence)>,
-    /// The last other day that it was found to cover.
-    covered: (Digest, Arc<Day>),
+    proved: Option<Proved>,
+    /// The last that it was found to cover.
+    covered: Case,
+}
+
+struct Proved {
+    /// A coarse summary's may have newer charges than the case's.
+    day: Arc<Day>,
+    summary: Summary,
+    evidence: Evidence,
+}
+
+impl Proved {
+    fn new(case: &Case, (summary, evidence): (Summary, Evidence)) -> Self {
+        Self {
+            day: case.day.clone(),
+            summary,
+            evidence,
+        }
+    }
+
+    fn covers(&self, day: &Day) -> bool {
+        certificate::covers(day, &self.summary, &self.evidence) && bounds_cover(&self.day, day)
+    }
 }
 
 impl Cover {
     pub fn new(case: &Case) -> Self {
         Self {
-            covered: (case.digest, case.day.clone()),
             case: case.clone(),
-            certified: None,
+            proved: None,
+            covered: case.clone(),
         }
     }
 
-    pub fn proved(case: &Case, full: Certified) -> Self {
+    pub fn proved(case: &Case, parts: (Summary, Evidence)) -> Self {
         Self {
-            certified: Some(full.into_parts()),
+            proved: Some(Proved::new(case, parts)),
             ..Self::new(case)
         }
     }
 
-    /// Returns false if a reading that came meanwhile is outside it. The full one may do better.
-    pub fn take_coarse(&mut self, coarse: &Certified) -> bool {
-        let coarse = (coarse.summary().clone(), coarse.evidence().clone());
-        let holds = self.covered.0 == self.case.digest || proves(&coarse, &self.covered.1);
-        if holds && self.certified.is_none() {
-            self.certified = Some(coarse);
+    /// Takes a coarse summary `of` its case, or of one that it has covered. If a reading that came meanwhile
+    /// is outside that, it gives the case to make another of.
+    pub fn take_coarse(&mut self, of: &Case, coarse: &Certified) -> Option<Case> {
+        let coarse = Proved::new(of, (coarse.summary().clone(), coarse.evidence().clone()));
+        if self.covered.digest == of.digest || coarse.covers(&self.covered.day) {
+            self.proved.get_or_insert(coarse);
+            return None;
         }
-        holds
+        let mut newest = self.covered.clone();
+        // Its own may be cut to the enrolment.
+        Arc::make_mut(&mut newest.day).exchange = self.case.day.exchange.clone();
+        Some(newest)
     }
 
     /// Whether nothing has changed in its periods but the stores' charges, and those only a little.
@@ -52,25 +77,20 @@ impl Cover {
             let on_own_files = || own.area.day(&case.conditions).map(|it| Digest(it.digest()));
             Arc::ptr_eq(&own.area, &case.area) || on_own_files() == Ok(case.digest)
         };
-        let is_near = || match &self.certified {
-            Some(certified) => proves(certified, &case.day),
-            None => own
-                .day
-                .stores
-                .iter()
-                .zip(&case.day.stores)
-                .all(|(own, new)| {
-                    (own.energy - new.energy).abs()
-                        <= CHARGE_NOISE * (own.energy_max[0] - own.energy_min[0])
-                }),
+        let is_near = || match &self.proved {
+            Some(proved) => proved.covers(&case.day),
+            None => {
+                let mut stores = own.day.stores.iter().zip(&case.day.stores);
+                stores.all(|(own, new)| (own.energy - new.energy).abs() <= noise_of(own))
+                    && bounds_cover(&own.day, &case.day)
+            }
         };
-        let is_bounded = || bounds_cover(&own.day, &case.day);
         let covers = own.has_network_of(&case.conditions)
             && own.day.has_forecast_of(&case.day)
             && own.terms() == case.terms()
-            && (self.covered.0 == case.digest || is_alike() && is_near() && is_bounded());
+            && (self.covered.digest == case.digest || is_alike() && is_near());
         if covers {
-            self.covered = (case.digest, case.day.clone());
+            self.covered = case.clone();
         }
         covers
     }
@@ -79,13 +99,6 @@ impl Cover {
 impl Solver {
     /// Takes another process's summary for the last that it made.
     pub fn adopt(&self, case: &Case, summary: Summary, evidence: Evidence) {
-        *lock(&self.cover) = Some(Cover {
-            certified: Some((summary, evidence)),
-            ..Cover::new(case)
-        });
+        *lock(&self.cover) = Some(Cover::proved(case, (summary, evidence)));
     }
-}
-
-fn proves((summary, evidence): &(Summary, Evidence), day: &Day) -> bool {
-    certificate::covers(day, summary, evidence)
 }

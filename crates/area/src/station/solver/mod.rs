@@ -3,6 +3,7 @@
 mod confine;
 mod cover;
 mod effort;
+mod leisure;
 mod pace;
 mod pages;
 mod ration;
@@ -14,7 +15,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use certificate::{Certified, Evidence};
+use certificate::{Certified, Evidence, Spool};
 use summariser::{Error, Run, Settings, WarmStart};
 use tokio::sync::oneshot;
 
@@ -40,6 +41,8 @@ const SETTLING: Duration = Duration::from_secs(1);
 const ALLOWED: [Duration; 2] = [Duration::from_secs(1), Duration::from_mins(1)];
 /// How often that is judged again while it runs.
 const LOOK: Duration = Duration::from_millis(200);
+/// How often a coarse summary is made again, for a reading that came meanwhile and is outside it.
+const MOST_AGAIN: usize = 3;
 
 pub struct Solver {
     /// How many proofs' pages are being synced.
@@ -157,7 +160,7 @@ impl Solver {
         let mut cover = lock(&self.cover);
         cover.take_if(|_| outcome.is_err());
         let (proof, full, case) = outcome.map_err(|error| format!("{error:#}"))?;
-        *cover = Some(Cover::proved(&case, full));
+        *cover = Some(Cover::proved(&case, full.into_parts()));
         Ok(proof)
     }
 
@@ -206,11 +209,11 @@ impl Solver {
         pace.open(full.open_periods());
         coarse.take_if(|_| !is_long);
         if pace.is_late() {
-            self.send_coarse(&run, case, pace, &mut coarse);
+            self.send_coarse((&run, &spool), case, pace, &mut coarse);
         }
         let full = std::thread::scope(|scope| {
             let (running, ended) = mpsc::channel::<()>();
-            let (run, coarse) = (&run, &mut coarse);
+            let (run, coarse) = ((&run, &spool), &mut coarse);
             if coarse.is_some() {
                 scope.spawn(move || {
                     while ended.recv_timeout(LOOK) == Err(RecvTimeoutError::Timeout) {
@@ -231,7 +234,10 @@ impl Solver {
         if coarse.is_some() && full.as_ref().is_err_and(|it| *it != Error::Cancelled) {
             drop(run);
             self.send_coarse(
-                &Run::resuming(&case.day, spool, pace, &mut warm)?,
+                (
+                    &Run::resuming(&case.day, spool.clone(), pace, &mut warm)?,
+                    &spool,
+                ),
                 case,
                 pace,
                 &mut coarse,
@@ -243,34 +249,47 @@ impl Solver {
     /// Does nothing without a sender, and keeps it if the run is stopped.
     fn send_coarse(
         &self,
-        run: &Run,
+        (run, spool): (&Run, &Spool),
         case: &Case,
         pace: &Pace,
         sender: &mut Option<oneshot::Sender<Proof>>,
     ) {
         let Some(taken) = sender.take() else { return };
-        let coarse = pace.coarsely(|| run.coarse());
-        if matches!(coarse, Err(Error::Cancelled)) {
-            *sender = Some(taken);
-            return;
-        }
-        let mut cover = lock(&self.cover);
-        let own = cover.as_mut().filter(|it| it.case.digest == case.digest);
-        if own
-            .zip(coarse.as_ref().ok())
-            .is_some_and(|(own, coarse)| !own.take_coarse(coarse))
-        {
-            return;
-        }
-        drop(cover);
-        *lock(&self.coarse) = coarse.as_ref().ok().map(|it| it.evidence().clone());
-        match coarse
-            .map_err(Into::into)
-            .and_then(|it| self.pack(&it, case))
-        {
+        let packed = pace.coarsely(|| self.counting_coarse((run, spool), case, pace));
+        let packed = packed.and_then(|(coarse, case)| {
+            *lock(&self.coarse) = Some(coarse.evidence().clone());
+            self.pack(&coarse, &case)
+        });
+        match packed {
             Ok(proof) => drop(taken.send(proof)),
-            Err(error) => tracing::warn!(%error, "there is no coarse summary"),
+            Err(error) if error.downcast_ref() == Some(&Error::Cancelled) => *sender = Some(taken),
+            Err(error) => {
+                pace.lacks_coarse();
+                tracing::warn!(%error, "there is no coarse summary");
+            }
         }
+    }
+
+    /// One that covers the newest reading, and the case that it was proved for.
+    fn counting_coarse(
+        &self,
+        (run, spool): (&Run, &Spool),
+        case: &Case,
+        pace: &Pace,
+    ) -> anyhow::Result<(Certified, Case)> {
+        let (mut coarse, mut of) = (run.coarse()?, case.clone());
+        for again in 0.. {
+            let mut cover = lock(&self.cover);
+            let own = cover.as_mut().filter(|it| it.case.digest == case.digest);
+            let Some(newest) = own.and_then(|it| it.take_coarse(&of, &coarse)) else {
+                break;
+            };
+            drop(cover);
+            ensure!(again < MOST_AGAIN, "the stores' readings keep changing");
+            coarse = Run::new(&newest.day, spool.clone(), pace)?.coarse()?;
+            of = newest;
+        }
+        Ok((coarse, of))
     }
 
     fn pack(&self, certified: &Certified, case: &Case) -> anyhow::Result<Proof> {

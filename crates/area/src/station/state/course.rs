@@ -29,6 +29,8 @@ struct Running {
     is_urgent: bool,
     is_whole: bool,
     cause: Option<Alarm>,
+    /// As [`Search::wanted`].
+    _wanted: Arc<()>,
 }
 
 /// One cycle's orders, and how they are being carried out. Times are by the boot clock.
@@ -134,7 +136,7 @@ impl Course {
             let has_none =
                 self.doubt.is_some() || self.decision.iter().all(|it| it.first.is_none());
             let is_better = match self.decision.as_ref().filter(|it| it.answers(case)) {
-                Some(own) => own.is_partial && offer.answers(case),
+                Some(own) => !own.is_final() && offer.answers(case),
                 None => suits(&offer) || offer.first.is_none() && has_none,
             };
             if is_better {
@@ -203,6 +205,7 @@ impl Course {
                 .filter(|it| it.output.outputs.len() > 1)
         {
             (decision.output, decision.is_partial) = (decision.output.first_alone().into(), true);
+            decision.rough = None;
         }
     }
 
@@ -233,10 +236,10 @@ impl Course {
 
     /// Whether it needs a search. Only the newest course has later periods in the files.
     pub fn is_wanting(&self, is_newest: bool) -> bool {
-        let is_partial = is_newest && self.decision.iter().any(|it| it.is_partial);
+        let is_unfinished = is_newest && self.decision.iter().any(|it| !it.is_final());
         self.case
             .iter()
-            .any(|it| is_partial || !self.is_answered(it))
+            .any(|it| is_unfinished || !self.is_answered(it))
     }
 
     /// Whether its first period lacks the outputs that it may need.
@@ -244,8 +247,16 @@ impl Course {
         self.doubt.is_some() || self.orders.schedule.is_some() && !self.is_on_schedule()
     }
 
+    /// Ends any search for later periods that would never be written: those of replaced input, or of a replaced schedule.
+    pub fn end_outdated_searches(&mut self, is_newest: bool) {
+        let is_current =
+            |it: &Running| is_newest && self.case.iter().any(|case| case.is_same(&it.case));
+        self.searches.retain(|it| !it.is_whole || is_current(it));
+    }
+
+    /// One for the whole day doesn't count, since it may wait for long.
     pub fn has_leisurely_search(&self) -> bool {
-        self.searches.iter().any(|it| !it.is_urgent)
+        self.searches.iter().any(|it| !it.is_urgent && !it.is_whole)
     }
 
     /// The search that it wants, unless enough are running.
@@ -267,7 +278,12 @@ impl Course {
             && self.orders.has_later_periods()
             && self.is_on_schedule()
             && case.restated.is_none();
+        if is_whole && self.searches.iter().any(|it| it.is_whole) {
+            return None;
+        }
+        let wanted = Arc::new(());
         self.searches.push(Running {
+            _wanted: wanted.clone(),
             number,
             case: case.clone(),
             basis: self.reviewed,
@@ -290,6 +306,9 @@ impl Course {
                 .cloned(),
             must_stay: (is_echo || self.inherited.is_some()) && rest.passed.is_some(),
             inherited: self.inherited.clone(),
+            rough: (self.decision.as_ref().filter(|it| it.answers(case)))
+                .and_then(|it| it.rough.clone()),
+            wanted: Arc::downgrade(&wanted),
             rest,
         })
     }

@@ -6,6 +6,7 @@
 
 mod booking;
 mod confirming;
+mod contradiction;
 mod course;
 mod desk;
 mod device_ids;
@@ -109,6 +110,7 @@ pub struct State {
     booking: booking::Booking,
     readings: stores::Readings,
     steering: steering::Steering,
+    contradiction: contradiction::Contradiction,
     /// The verification that failed last, until its result is acknowledged.
     failed: Option<Checked>,
     desk: desk::Desk,
@@ -165,6 +167,7 @@ impl State {
             booking: booking::Booking::new(now.steady, are_files_known, is_followed),
             readings: stores::Readings::of(&start.record),
             steering: steering::Steering::new(&start.record, told, start.withdrawal, now.steady),
+            contradiction: Default::default(),
             failed: None,
             desk: desk::Desk::default(),
             switching: switches::Switching::of(&start.record),
@@ -215,6 +218,7 @@ impl State {
         self.review_points(is_tick);
         self.book(now.steady);
         self.steer();
+        self.look_for_contradiction(is_tick);
         self.heartbeat(is_tick);
         self.write(is_tick);
         self.pass_on_switches(is_tick);

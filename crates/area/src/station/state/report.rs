@@ -8,7 +8,7 @@ use super::course::Course;
 use super::{Command, Note, State};
 use crate::station::inputs::TIE_SWITCHES;
 use crate::station::record::Duty;
-use crate::status::{OUTPUTS, PointStates, STANDBY, UNSAFE_BAND};
+use crate::status::{CONTRADICTED, OUTPUTS, PointStates, STANDBY, UNSAFE_BAND};
 use crate::{Alarm, Status};
 
 #[derive(Clone, Default, PartialEq)]
@@ -53,7 +53,7 @@ impl State {
         let newest = decisions
             .last()
             .filter(|_| !self.steering.current().is_empty());
-        let whole = newest.filter(|it| !it.is_partial && self.desk.has_day(&it.output));
+        let whole = newest.filter(|it| it.is_final() && self.desk.has_day(&it.output));
         let whole = whole.map(|it| (it.output.cycle, self.saving.noted));
         let written = whole
             .filter(|it| last.written.is_none_or(|last| last.0 != it.0))
@@ -91,6 +91,7 @@ impl State {
             ),
             (UNSAFE_BAND, on_plain(true)),
             ("band", on_plain(false)),
+            (CONTRADICTED, self.remark_on_meter()),
             ("clock", self.remark_on_clock()),
             ("ties", self.remark_on_ties()),
         ];

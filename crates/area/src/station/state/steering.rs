@@ -188,7 +188,11 @@ impl State {
         if self.is_ready() {
             self.foresee(&mut courses);
         }
-        courses.iter_mut().for_each(|it| it.cut_stale(now));
+        let count = courses.len();
+        for (place, course) in courses.iter_mut().enumerate() {
+            course.cut_stale(now);
+            course.end_outdated_searches(place + 1 == count);
+        }
         self.steering.courses = courses;
     }
 
@@ -277,14 +281,12 @@ impl State {
     /// Call once the files have every decision, since each moves the stores of the periods after it.
     ///
     /// Only a near period that lacks right outputs goes before summaries. Other searches queue among them,
-    /// one at a time, so that no stream of input can keep an area on these cores from its summary.
+    /// one at a time, and those for later periods after them all. So no stream of input can keep an area on these cores from its summary.
     pub(super) fn start_searches(&mut self) {
         let mut courses = take(&mut self.steering.courses);
         let mut unordered = self.steering.unordered.take();
-        let (count, mut is_queued) = (
-            courses.len(),
-            (courses.iter().chain(&unordered)).any(Course::has_leisurely_search),
-        );
+        let count = courses.len();
+        let mut is_queued = (courses.iter().chain(&unordered)).any(Course::has_leisurely_search);
         for (place, course) in courses.iter_mut().chain(&mut unordered).enumerate() {
             let is_newest = place + 1 == count;
             let Some(case) = course.case.clone().filter(|_| course.is_wanting(is_newest)) else {
@@ -299,10 +301,10 @@ impl State {
                 if let Some(search) =
                     course.search(rest, number, is_urgent, is_newest, self.now.steady)
                 {
-                    let urgency = if is_urgent {
-                        Urgency::Verification
-                    } else {
-                        Urgency::Refinement
+                    let urgency = match (is_urgent, search.is_whole) {
+                        (true, _) => Urgency::Verification,
+                        (false, false) => Urgency::Refinement,
+                        (false, true) => Urgency::Outlook,
                     };
                     self.steering.searches += 1;
                     self.order(Job::Search(number, urgency, search.into()));

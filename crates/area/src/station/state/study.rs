@@ -129,7 +129,7 @@ impl State {
     }
 
     /// The switching and the outages.
-    fn network(&self, inputs: &Inputs, setting: &Setting) -> Result<Conditions, String> {
+    pub(super) fn network(&self, inputs: &Inputs, setting: &Setting) -> Result<Conditions, String> {
         if let Some(id) = setting
             .feeders
             .keys()

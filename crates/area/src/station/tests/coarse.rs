@@ -50,3 +50,40 @@ async fn a_gate_that_closes_unannounced_while_it_queues_finds_a_summary() {
     let made = summaries(BUSY, Some(PERIOD.unsigned_abs()), true).await;
     assert_eq!(made, [Quality::Coarse, Quality::Full]);
 }
+
+/// The battery must end the day with what it holds, so no summary of that has room for it to hold less.
+#[tokio::test]
+async fn a_reading_that_the_coarse_summary_does_not_cover_gets_another() {
+    let (rig, _) = Rig::with_whole_day().await;
+    let settings = rig.read("area.toml");
+    rig.put(
+        "area.toml",
+        &format!("battery_end_charge = 0.6\n{settings}"),
+    );
+    let setting = Setting {
+        periods: 96,
+        ..setting(0)
+    };
+    let study = async || rig.station.input(&setting).await.study.unwrap().day;
+    let case = study().await;
+    rig.put("charge.csv", &CHARGE.replace("1.2", "1.199"));
+    let read = study().await;
+
+    let mut solver = Solver::new(&rig.station.config, true);
+    solver.board = Board::in_folder(&rig.folder, 1).patient();
+    let (mut first, mut second) = (solver.board.claim(BUSY), solver.board.claim(BUSY));
+    second.work = BUSY;
+    assert!(first.renew(Urgency::Verification) && !second.renew(Urgency::FirstSummary));
+    let (solver, (sender, coarse)) = (Arc::new(solver), oneshot::channel());
+    let mut full = std::pin::pin!(solver.summarise(case, None, Some(sender)));
+    assert!(futures::poll!(&mut full).is_pending());
+    assert!(solver.covering(&read).is_some());
+    drop(first);
+    let coarse = coarse.await.expect("it has no coarse summary");
+    let summary = summary::Summary::decode(&coarse.summary).unwrap();
+    let index = crate::archive::Private::decode("the proof", &coarse.private)
+        .unwrap()
+        .evidence;
+    let evidence = certificate::Evidence::from_bytes(&index, Some(&solver.pages)).unwrap();
+    assert!(certificate::covers(&read.day, &summary, &evidence));
+}

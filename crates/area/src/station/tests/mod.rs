@@ -2,8 +2,10 @@
 
 mod accounts;
 mod band;
+mod cheapest;
 mod clocks;
 mod coarse;
+mod contradictions;
 mod documents_in_any_order;
 mod failed;
 mod following;

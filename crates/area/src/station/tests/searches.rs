@@ -1,5 +1,8 @@
 //! Which searches are ordered, in which order, and what waits for them.
 
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use super::live::{draining, given};
 use super::plant::Plant;
 use super::*;
@@ -31,7 +34,7 @@ async fn wrong_outputs_are_replaced_without_waiting_for_the_rest_of_the_day() {
     assert_eq!((plant.wait(10 * PATIENCE), given(&plant, 0)), (None, 0.51));
     assert_eq!(plant.rig.told("devices.csv", "a").len(), 1);
     let rest = plant.rig.held_up_searches();
-    assert_eq!(kinds(&rest), [(0, Urgency::Refinement, true)]);
+    assert_eq!(kinds(&rest), [(0, Urgency::Outlook, true)]);
     plant.rig.finish(rest);
     assert_eq!(plant.rig.told("devices.csv", "a").len(), 4);
 }
@@ -77,7 +80,8 @@ async fn an_alarm_has_its_shortfall_before_a_slow_search_ends() {
     assert_eq!(plant.wait(PATIENCE).unwrap().shortfall_mw, 0.0);
     for job in plant.rig.held_up_searches() {
         if let Job::Search(number, _, search) = job {
-            search.run(|cause| plant.rig.station.post.send(Event::Cause(number, cause)));
+            let warn = |cause| plant.rig.station.post.send(Event::Cause(number, cause));
+            search.run(dispatcher::NO_PAUSE, warn);
         }
     }
     assert!(plant.rig.guard().unwrap().shortfall_mw > 1.5);
@@ -194,4 +198,53 @@ async fn outputs_that_rest_on_withdrawn_ones_go_within_three_seconds_of_the_inpu
     plant.wait(Duration::from_secs(3) - PATIENCE);
     let mwh = plant.mwh_at(super::plant::at(2, 0.0));
     assert!(mwh.iter().all(|it| *it > -1e-6), "{mwh:?}");
+}
+
+/// A schedule is in force, and a new forecast has ordered a search for its later periods.
+async fn search_for_later_periods() -> (Plant, Vec<Job>) {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let schedule = plant.summary(0.5).await;
+    plant.receive(schedule).await;
+    plant.rig.hold_up_searches();
+    plant.load.insert(2, 1.01);
+    plant.forecast(-1);
+    plant.rig.guard();
+    let jobs = plant.rig.held_up_searches();
+    assert_eq!(kinds(&jobs), [(0, Urgency::Outlook, true)]);
+    (plant, jobs)
+}
+
+fn is_wanted(jobs: &[Job]) -> bool {
+    matches!(jobs, [Job::Search(_, _, search)] if search.wanted.strong_count() > 0)
+}
+
+#[tokio::test]
+async fn a_search_for_later_periods_ends_when_its_input_or_its_schedule_is_replaced() {
+    let (mut plant, old) = search_for_later_periods().await;
+    assert!(is_wanted(&old));
+    plant.rig.hold_up_searches();
+    plant.load.insert(2, 1.02);
+    plant.forecast(-1);
+    plant.rig.guard();
+    let new = plant.rig.held_up_searches();
+    assert_eq!((is_wanted(&old), is_wanted(&new)), (false, true));
+    plant.pass_fallback(1.0).await;
+    assert!(!is_wanted(&new));
+}
+
+#[test]
+fn work_at_leisure_gives_its_core_to_a_summary_at_its_next_pause() {
+    let rig = Rig::new();
+    let mut solver = Solver::new(&rig.station.config, true);
+    solver.board = Board::in_folder(&rig.folder, 1).patient();
+    let (mut summary, looks) = (solver.board.claim(Duration::ZERO), AtomicUsize::new(0));
+    // It is wanted for one more look at the board once the summary has come.
+    let is_wanted = || looks.fetch_add(1, Relaxed) < 2;
+    let mut paused = None;
+    let done = solver.at_leisure(&is_wanted, |pause| {
+        assert!(summary.renew(Urgency::Refinement));
+        std::thread::sleep(Duration::from_millis(20));
+        paused = Some(pause());
+    });
+    assert_eq!((done, paused), (None, Some(ControlFlow::Break(()))));
 }

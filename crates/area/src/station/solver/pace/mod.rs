@@ -13,7 +13,7 @@ use crate::station::lock;
 use crate::turns::{Claim, LEASE, Urgency};
 
 /// How long a thread works between looks at the board.
-const STRETCH: Duration = Duration::from_millis(10);
+pub const STRETCH: Duration = Duration::from_millis(10);
 /// By then the other areas of a storm are on the board, so a core that looks spare is.
 const SPREAD_AFTER: Duration = Duration::from_millis(200);
 /// A thread with less than this to do gets no help. Another needs as much memory again, and starts cold.
@@ -128,6 +128,11 @@ impl<'a> Pace<'a> {
         let done = work();
         self.take_up(Task::Full);
         done
+    }
+
+    /// None could be made, so the area still has no summary.
+    pub fn lacks_coarse(&self) {
+        self.is_refining.store(false, Relaxed);
     }
 
     fn take_up(&self, task: Task) {

@@ -1,0 +1,79 @@
+//! A running area leaves its devices on their plans, as far as its setpoints allow.
+
+use super::plant::Plant;
+use super::*;
+
+/// The sun gives 0.8 MW of the mill's 1 MW, and one battery is far fuller than the other.
+fn sunny(errors: [f64; 2]) -> Plant {
+    let mut plant = Plant::new([1.8, 0.3], errors);
+    plant.sun = (0..30).map(|it| (it, 0.8)).collect();
+    plant.forecast(-1);
+    plant
+}
+
+/// In each period that has outputs: the sun's P, and the batteries' sizes of P.
+fn told(plant: &Plant) -> Vec<[f64; 2]> {
+    let [farm, a, b] = ["farm", "a", "b"].map(|id| plant.rig.told("devices.csv", id));
+    let rounded = |it: f64| (it * 100.0).round() / 100.0;
+    (0..farm.len())
+        .map(|it| [farm[it], a[it].abs() + b[it].abs()].map(rounded))
+        .collect()
+}
+
+#[tokio::test]
+async fn under_a_summary_and_after_new_input() {
+    for errors in [[0.0; 2], [0.05, 0.1]] {
+        let mut plant = sunny(errors);
+        let schedule = plant.series(&[0.2, 0.2, 0.5, 0.2]).await;
+        assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+        assert_eq!(
+            told(&plant),
+            [[0.8, 0.0], [0.8, 0.0], [0.8, 0.3], [0.8, 0.0]]
+        );
+        plant.load.insert(0, 1.1);
+        plant.forecast(-1);
+        plant.rig.guard();
+        assert_eq!(
+            told(&plant),
+            [[0.8, 0.1], [0.8, 0.0], [0.8, 0.3], [0.8, 0.0]]
+        );
+    }
+}
+
+#[tokio::test]
+async fn on_a_fallback() {
+    let mut plant = sunny([0.05, 0.1]);
+    plant.pass_fallback(0.2).await;
+    assert_eq!(told(&plant), [[0.8, 0.0]]);
+}
+
+#[tokio::test]
+async fn a_large_areas_later_periods_are_made_cheap_after_its_result() {
+    let mut plant = sunny([0.05, 0.1]);
+    let idle = || 4..130;
+    let buses = String::from_iter(idle().map(|it| format!("; {it} 1 0 0 0 0 1 1 0 20 1 1.1 0.9")));
+    let lines =
+        String::from_iter(idle().map(|it| format!("; 2 {it} 0.01 0.01 0 0 0 0 0 0 1 -360 360")));
+    let network = plant
+        .rig
+        .read("network.m")
+        .replace("0.9];", &format!("0.9{buses}];"));
+    plant.rig.put(
+        "network.m",
+        &network.replace("360];", &format!("360{lines}];")),
+    );
+    let schedule = plant.series(&[0.2; 4]).await;
+    plant.rig.hold_up_searches();
+    assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+    let (rough, now) = (told(&plant), plant.rig.read("state/outputs/now.csv"));
+    assert!(rough.len() == 4 && rough[0] == [0.8, 0.0], "{rough:?}");
+    assert_eq!(plant.rig.status().followed, None);
+    let searches = plant.rig.held_up_searches();
+    assert!(matches!(&searches[..], [Job::Search(_, Urgency::Outlook, it)] if it.rough.is_some()));
+    plant.rig.finish(searches);
+    assert_eq!(
+        (told(&plant), plant.rig.read("state/outputs/now.csv")),
+        (vec![[0.8, 0.0]; 4], now)
+    );
+    assert_eq!(plant.rig.status().followed, Some(1));
+}

@@ -1,0 +1,159 @@
+//! Replaces outputs that are known to carry a series with the cheapest that do.
+//!
+//! A blend of witnesses makes its setpoint, but moves every device. This goes through the day, and in each
+//! period takes the devices off their plans in order of [price](prices), as far as the setpoint and the
+//! limits need. `docs/internals/outputs.md` has the method. None of it is trusted: a period whose outputs
+//! aren't proved keeps the known ones.
+
+mod batch;
+mod corridor;
+mod limits;
+mod market;
+mod offers;
+mod prices;
+mod slopes;
+mod terms;
+mod trial;
+
+use certificate::{Devices, Evidence, LANES};
+use grid::{Complex, Day};
+
+use self::batch::Batch;
+use self::corridor::Corridor;
+use self::terms::{Outlook, Terms};
+use self::trial::Trial;
+use crate::afresh::Afresh;
+use crate::lapse::Change;
+use crate::{Outputs, Pause};
+
+/// Where the stores fall short, they are steered for so many periods before, and then for this many times more.
+const RUN_UP: usize = 6;
+/// Once it has searched the day so many times over, it steers them throughout.
+const MOST_DAYS: usize = 2;
+/// Stores mostly rejoin the known outputs in this many periods.
+const REJOINING: usize = 2;
+
+/// A series of exchanges, in MW and Mvar, to make at least cost.
+#[derive(Clone, Copy)]
+pub struct Request<'a> {
+    pub day: &'a Day,
+    /// Outputs are sought for no more periods than these.
+    pub exchanges: &'a [[f64; 2]],
+    /// The interface's.
+    pub voltage: f64,
+    /// Whether the first period's outputs must keep the limits across the band, as a running area's do.
+    pub is_running: bool,
+    /// That of the summary that promised the series. Plants are held firm where they were in it, since
+    /// it states how far the exchange may miss.
+    pub evidence: Option<&'a Evidence>,
+    /// Whether only the first period need be cheap. The others then rejoin the known outputs as soon as they can.
+    pub is_brief: bool,
+    pub pause: Pause<'a>,
+}
+
+impl<'a> Request<'a> {
+    /// For a running area.
+    pub fn new(day: &'a Day, exchanges: &'a [[f64; 2]], evidence: Option<&'a Evidence>) -> Self {
+        Self {
+            day,
+            exchanges,
+            voltage: day.middle_voltage(),
+            is_running: true,
+            evidence,
+            is_brief: false,
+            pause: crate::NO_PAUSE,
+        }
+    }
+
+    /// Each period of the `known` outputs must be safe, and make its setpoint. The result has as many
+    /// periods, and starts with the `given` outputs if there are any.
+    ///
+    /// `None` if the stores can't be kept within their limits from there, or the pause ends the search.
+    pub fn cheapest(&self, known: &[Vec<Complex>], given: Option<&[Complex]>) -> Option<Outputs> {
+        let (day, periods) = (self.day, known.len().min(self.exchanges.len()));
+        let outlook = Outlook {
+            likely: Corridor::of_likely(day, known),
+            known: Corridor::of_known(day, known),
+        };
+        let changes = vec![Change::Unforeseen(Vec::new()); periods];
+        let afresh = Afresh::new(day, self.voltage, &changes, 0);
+        let mut batch = Batch::new(self, &afresh);
+        // The stores before each period so far, and after the last.
+        let (mut outputs, mut stores) = (Outputs::new(), vec![Devices::new(day)]);
+        if let Some(given) = given {
+            let mut after = stores[0].clone();
+            let spent = after.keep_limits(0, &mut [(&day.period(0), &mut given.to_vec())]);
+            (spent == [Ok(None)]).then_some(())?;
+            outputs.push(given.to_vec());
+            stores.push(after);
+        }
+        let mut are_steered = Vec::from_iter((0..periods).map(|it| self.is_brief && it > 0));
+        let (first, mut searched) = (outputs.len(), 0);
+        // From a period that starts in the corridor, the known outputs are always left.
+        let is_inside = |period: usize, stores: &[Devices]| {
+            period > 0 && outlook.known.holds(period - 1, stores[period].energies())
+        };
+        while outputs.len() < periods {
+            (self.pause)().continue_value()?;
+            let from = outputs.len();
+            let to = periods.min(match self.is_brief {
+                true if is_inside(from, &stores) => {
+                    outputs.extend_from_slice(&known[from..periods]);
+                    break;
+                }
+                true => from + if from == 0 { 1 } else { REJOINING },
+                false => from + LANES,
+            });
+            let trial = |period: usize| {
+                let terms = Terms::new(
+                    day,
+                    &outlook,
+                    period,
+                    [are_steered[period], self.is_firm(period)],
+                );
+                let [p, q] = self.exchanges[period];
+                Trial::new(day, period, terms, (Complex::new(p, q), &known[period]))
+            };
+            let settled = batch.settle(&stores[from], (from..to).map(trial).collect());
+            searched += to - from;
+            for (own, after) in settled {
+                outputs.push(own);
+                stores.push(after);
+            }
+            let stuck = outputs.len();
+            if stuck == to {
+                continue;
+            }
+            let sure = (first..=stuck)
+                .rfind(|&it| is_inside(it, &stores))
+                .unwrap_or(first);
+            let steered = are_steered[..=stuck]
+                .iter()
+                .rev()
+                .take_while(|it| **it)
+                .count();
+            if stuck + 1 - steered <= sure {
+                return None;
+            }
+            let (back, until) = match searched < MOST_DAYS * periods {
+                true => (
+                    sure.max(stuck.saturating_sub(RUN_UP * steered.max(1))),
+                    stuck + 1,
+                ),
+                false => (sure, periods),
+            };
+            are_steered[back..until].fill(true);
+            outputs.truncate(back);
+            stores.truncate(back + 1);
+        }
+        Some(outputs)
+    }
+
+    fn is_firm(&self, period: usize) -> bool {
+        (self.evidence).is_some_and(|it| it.is_firm(period) || it.is_held_firm())
+    }
+
+    fn is_across(&self, period: usize) -> bool {
+        period == 0 && self.is_running
+    }
+}
