@@ -34,7 +34,7 @@ def own_cores():
     """Areas on the same set of cores share a board, so each of pytest's workers has another set."""
     worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     cores = sorted(os.sched_getaffinity(0))
-    step = 1 + worker // len(cores)
+    step = 2 + worker // len(cores)
     return {cores[(worker * CORES_EACH + n * step) % len(cores)] for n in range(CORES_EACH)}
 
 
