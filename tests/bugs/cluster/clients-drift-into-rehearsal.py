@@ -36,7 +36,7 @@ def check():
             c.start(n)
             c.expect(f"replica {n}", lambda: c.health(n)[0] == 200)
         for area in c.areas:  # New input, and so a withdrawal and a new summary.
-            text = (TOP / area / "input/area.toml").read_text()
+            text = c.held(area, "area.toml")
             c.deliver(area, "area.toml", text.replace("load = 0.02", "load = 0.021", 1))
         time.sleep(6)
         stray = {

@@ -22,7 +22,7 @@ def check():
 
     def feed(ahead_s):
         for area in c.areas:
-            c.deliver(area, "profiles.csv", (TOP / area / "input/profiles.csv").read_text())
+            c.deliver(area, "profiles.csv", c.held(area, "profiles.csv"))
             c.meter(area, 2.1, time.time() + ahead_s)
             c.charge(area, time.time() + ahead_s)
         time.sleep(2)

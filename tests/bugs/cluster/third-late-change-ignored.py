@@ -14,7 +14,7 @@ TIE = "--tie" in sys.argv
 
 
 def new_forecast(x, area):
-    header, *lines = (TOP / area / "input/profiles.csv").read_text().splitlines()
+    header, *lines = x.held(area, "profiles.csv").splitlines()
     scaled = (
         ",".join([time, *(f"{float(it) * 0.7:.5f}" for it in rest)])
         for time, *rest in (it.split(",") for it in lines)

@@ -18,7 +18,7 @@ FULL = "--full" in sys.argv
 
 
 def new_forecast(x, area):
-    header, *lines = (TOP / area / "input/profiles.csv").read_text().splitlines()
+    header, *lines = x.held(area, "profiles.csv").splitlines()
     cells = (it.split(",") for it in lines)
     scaled = (",".join([at, *(f"{float(it) * 0.98:.5f}" for it in rest)]) for at, *rest in cells)
     x.deliver(area, "profiles.csv", "\n".join([header, *scaled, ""]))

@@ -2,7 +2,7 @@
 
 from .api import Client, Failed, RegistryError, calls, records
 from .cluster import Cluster
-from .formats import PERIOD_S, iso, rows, unix
+from .formats import PERIOD_S, iso, rows, rows_in, unix
 from .processes import free_port, http
 from .script import CLEANUP, CONTROL, FLEXGATE, TOP, Stuck, main, say
 from .waiting import expect, until
@@ -10,5 +10,5 @@ from .waiting import expect, until
 __all__ = [
     "CLEANUP", "CONTROL", "FLEXGATE", "PERIOD_S", "TOP", "Client", "Cluster", "Failed",
     "RegistryError", "Stuck", "calls", "expect", "free_port", "http", "iso", "main", "records",
-    "rows", "say", "unix", "until",
+    "rows", "rows_in", "say", "unix", "until",
 ]  # fmt: skip

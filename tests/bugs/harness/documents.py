@@ -58,6 +58,13 @@ class Feed:
         return name
 
 
+def write_plain(folder, target):
+    """Makes a folder of plain files from the highest revisions in another."""
+    target.mkdir(parents=True)
+    for file in {it.name.split("_", 3)[3] for it in folder.glob("kept/*_*_*_*")}:
+        (target / file).write_text(held(folder, file))
+
+
 def held(folder, file):
     """The text of the highest revision that is kept, or else of the plain file. None if there is neither."""
 

@@ -2,7 +2,7 @@
 
 from signal import SIGTERM
 
-from . import TOP, iso, records, rows, until
+from . import TOP, iso, records, rows, unix, until
 from .formats import charge_text, meter_text, rows_if_any
 from .room import Room, loading
 
@@ -45,9 +45,16 @@ class Tied(Room):
             cycle = self.gate()
             self.expect("the result", lambda: self.results("t").get(cycle))
 
-    def take_hydro(self, area):
-        self.deliver(area, "ties.csv", f"time,tie,feeder\n{iso(self.now())},hydro,{area}\n")
-        self.expect("the switch", lambda: self.view(area).ties["hydro"].feeder == area)
+    def take_hydro(self, area, copy=None):
+        """Reports that at one of the area's copies, and waits until the registry has the report."""
+        at = self.now()
+        self.deliver(copy or area, "ties.csv", f"time,tie,feeder\n{iso(at)},hydro,{area}\n")
+
+        def is_saved():
+            report = self.view(area).ties["hydro"].reports.get(area)
+            return report and abs(unix(report.at) - at) < 0.001
+
+        self.expect("the switch", is_saved)
 
     def load(self, name, has_hydro=False):
         """The most that the rows in one of `t`'s output files put on its line."""
@@ -83,3 +90,9 @@ class Tied(Room):
         feeder, verdict = self.view("t").ties["hydro"].feeder, records.Verdict.Name(result.verdict)
         line = f"feeder {feeder}; {verdict}; line at {load:.0%}; /health {self.health('t')}"
         return load < 1.02, line
+
+
+class ShortSighted(Tied):
+    """Its forecasts cover the first two cycles, and are too short for a summary of the third."""
+
+    FORECAST_END = 97

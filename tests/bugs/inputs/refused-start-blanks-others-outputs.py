@@ -4,6 +4,7 @@ import shutil
 import time
 
 from harness import CONTROL, TOP, main
+from harness.documents import write_plain
 from harness.one_area import Site
 from harness.plant import battery
 
@@ -16,7 +17,7 @@ def check():
     x.pass_gate(1)
     outputs = "" if CONTROL else f'outputs = "{x.plant.outputs}"\n'
     x.configure("area-u", f'folder = "input"\nstate = "state"\n{outputs}', "area:u")
-    shutil.copytree((TOP / "area/input"), TOP / "area-u/input")
+    write_plain(TOP / "area/input", TOP / "area-u/input")
     x.stop("area")
     files = lambda: {it.name: it.read_bytes() for it in x.plant.outputs.iterdir()}
     before = files()

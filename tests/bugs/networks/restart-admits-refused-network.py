@@ -29,7 +29,7 @@ def check():
         x.wipe("area")
         time.sleep(9)
     elif not CONTROL:
-        shutil.copytree(TOP / "area/input", TOP / "u")
+        write_plain(TOP / "area/input", TOP / "u")
         (TOP / "u/area.toml").write_text(mill.SETTINGS.replace('"t"', '"u"'))
         x.flexgate("admin", "apply", "u", "--base", "1,0", "--section", "k=0,0", "--out", "u.toml")
         x.flexgate("admin", "enrol", "u.toml", "--operator", "op")

@@ -29,7 +29,8 @@ def check():
             "time,tie,feeder\n"
             + "".join(f"{iso(time.time() - 86400)},{t},{area}\n" for t in branches),
         )
-        expect("the switches to be saved", (TOP / area / "input/ties.saved.csv").exists, 40)
+        are_saved = lambda: all(area in it.reports for it in cluster.view(area).ties.values())
+        expect("the switches to be saved", are_saved, 40)
     results = []
     for _ in range(3):
         cluster.feed()

@@ -16,9 +16,7 @@ def check():
     x.expect("the areas", lambda: all(x.view(it).status.incarnation for it in x.areas))
     x.flexgate("admin", "back-up", x.state(x.leader()), "backup")
     x.wait_for_summaries()
-    x.deliver("u", "ties.csv", f"time,tie,feeder\n{iso(x.now())},hydro,u\n")
-    x.expect("the receipt", (TOP / "u/input/ties.saved.csv").exists)
-    assert x.view("t").ties["hydro"].feeder == "u"
+    x.take_hydro("u")
 
     x.restore_all()
     x.start_areas(*x.areas[: 2 if CONTROL else 1])

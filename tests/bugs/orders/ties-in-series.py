@@ -12,7 +12,7 @@ def check():
     cluster = Cluster(areas=3)
     left, middle, right = cluster.areas
     for area in cluster.areas:  # Each section is then a steady 0.5 MW, whichever area models it.
-        lines = (TOP / area / "input/devices.csv").read_text().splitlines(keepends=True)
+        lines = cluster.held(area, "devices.csv").splitlines(keepends=True)
         cluster.deliver(
             area,
             "devices.csv",

@@ -8,7 +8,7 @@ as by its service manager. The control starts the backup with an empty `state`.
 import subprocess
 import time
 
-from harness import CONTROL, TOP, expect, main, records, rows, say, until
+from harness import rows_in, CONTROL, TOP, expect, main, records, rows, say, until
 from harness.linked import Linked
 
 
@@ -25,7 +25,7 @@ def check():
 
     version = lambda: c.view(area).status.basis.summary.version
     before = version()
-    out = {it["id"] for it in rows(TOP / area / "input/devices.csv") if it["kind"] == "battery"}
+    out = {it["id"] for it in rows_in(c.held(area, "devices.csv")) if it["kind"] == "battery"}
     c.deliver(area, "outages.csv", "\n".join(["id", *out, ""]))
     expect("a summary without batteries", lambda: version() > before, 30)
 

@@ -10,6 +10,7 @@ import sys
 import time
 
 from harness import CONTROL, TOP, Stuck, main, yard
+from harness.documents import write_plain
 from harness.formats import iso, rows_if_any, unix
 from harness.plant import battery
 
@@ -33,7 +34,7 @@ def check():
     x = yard.site([battery("s", 2, 1, 0.48) | dict(bus=3)], lines=lines, orders=orders)
     x.stop("area")
     x.configure("u", f'folder = "input"\nstate = "state"\n{TIES}\n', "area:u")
-    shutil.copytree(TOP / "area/input", TOP / "u/input")
+    write_plain(TOP / "area/input", TOP / "u/input")
     x.deliver("u", "area.toml", yard.settings().replace('"t"', '"u"'))
     x.load[0] = 3.4
     x.deliver("u", "profiles.csv", yard.forecast_text(x, -2))

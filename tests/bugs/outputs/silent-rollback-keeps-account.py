@@ -49,7 +49,7 @@ def run_on_and_go_back(x):
     x.start("on")
     time.sleep(2)
     x.load[0] = 3.0
-    text = (TOP / "on/input/profiles.csv").read_text().splitlines(keepends=True)
+    text = x.held("on", "profiles.csv").splitlines(keepends=True)
     text[3] = text[3].replace(",1.0,", ",3.0,")
     x.deliver("on", "profiles.csv", "".join(text))
     x.expect("the battery to help", lambda: x.orders(0).get("x", 0j).real > 0.9)

@@ -40,8 +40,7 @@ def check():
     if verdict == "VERDICT_PASSED" and x.view("t").ties["hydro"].feeder != "u":
         return False, "it passed on the old feeder"
     say(verdict, x.health("spare"))
-    x.deliver("spare", "ties.csv", f"time,tie,feeder\n{iso(x.now())},hydro,u\n")
-    x.expect("the receipt", (TOP / "spare/input/ties.saved.csv").exists)
+    x.take_hydro("u", "spare")
     x.wait_for_summaries()
     return x.judge_next_gate()
 

@@ -7,19 +7,15 @@ import time
 from sys import argv
 
 from harness import CONTROL, TOP, main
-from harness.tied import Tied
+from harness.tied import ShortSighted, Tied
 
 
 def check():
-    x = Tied()
+    x = ShortSighted() if "--short" in argv else Tied()
     x.start_areas("t", "u")
     x.pass_two_gates()
     x.jump_to(x.first + 10)
-    if "--short" in argv:
-        for it in "tu":
-            lines = (TOP / it / "input/profiles.csv").read_text().splitlines(True)
-            x.deliver(it, "profiles.csv", "".join(lines[:100]))
-    elif "--open" not in argv:
+    if "--short" not in argv and "--open" not in argv:
         x.stop("scheduler")
         x.close()
     time.sleep(3)

@@ -9,11 +9,11 @@ from sys import argv
 
 from harness import CONTROL, TOP, main
 from harness.formats import rows_if_any
-from harness.tied import Tied
+from harness.tied import ShortSighted, Tied
 
 
 def check():
-    x = Tied()
+    x = Tied() if "--full" in argv else ShortSighted()
     x.start_areas("t", "u")
     x.pass_two_gates()
     x.jump_to(x.first + 610)
@@ -21,9 +21,6 @@ def check():
     if not CONTROL:
         x.take_hydro("u")
     x.restore_all()
-    if "--full" not in argv:
-        lines = (TOP / "t/input/profiles.csv").read_text().splitlines(True)
-        x.deliver("t", "profiles.csv", "".join(lines[:5]))
     x.start_areas("t")
     x.expect("the area", lambda: x.view("t").status.incarnation > 1)
     end = time.monotonic() + 16

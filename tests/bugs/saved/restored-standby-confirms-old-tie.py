@@ -16,7 +16,7 @@ def check():
     def deliver_again():
         time.sleep(3)
         for copy in "u", "spare":
-            x.deliver(copy, "profiles.csv", (TOP / "t/input/profiles.csv").read_text())
+            x.deliver(copy, "profiles.csv", x.held("t", "profiles.csv"))
 
     time.sleep(3)
     x.flexgate("admin", "back-up", x.state(x.leader()), "backup")

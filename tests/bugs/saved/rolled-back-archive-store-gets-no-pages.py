@@ -27,7 +27,7 @@ def check():
 
     first = play()
     exchange.stop("a001")  # A start stores at once, which saves a minute.
-    lines = (TOP / "a001/input/devices.csv").read_text()
+    lines = exchange.held("a001", "devices.csv")
     exchange.deliver("a001", "devices.csv", lines + "extra,5,load,0.05,0,,,,,,\n")
     exchange.start("a001")
     await_stored(first)

@@ -25,7 +25,7 @@ def check():
     for area in ["a004"] if "--overload" in sys.argv else ["a001", "a002", "a004"]:
         cluster.flexgate("admin", "hold", area, "--note", "any cause of a fallback will do")
     if not CONTROL:
-        settings = (TOP / DEAR / "input/area.toml").read_text()
+        settings = cluster.held(DEAR, "area.toml")
         cluster.deliver(
             DEAR, "area.toml", re.sub(r"price_per_mwh = .*", "price_per_mwh = 10000", settings)
         )

@@ -5,6 +5,7 @@ import re
 import shutil
 
 from harness import CONTROL, TOP, Client, RegistryError, calls, main, say, until
+from harness.documents import write_plain
 from harness.upkeep import Upkeep
 
 
@@ -12,7 +13,7 @@ def check():
     x = Upkeep(with_ties=False)
     x.go_live()
     x.play_cycle()
-    shutil.copytree(TOP / "a002/input", TOP / "new/input")
+    write_plain(TOP / "a002/input", TOP / "new/input")
     shutil.copy(TOP / "a002/config.toml", TOP / "new")
     settings = TOP / "new/input/area.toml"
     settings.write_text(re.sub(r"(?m)^operator = .*", 'operator = "buyer"', settings.read_text()))

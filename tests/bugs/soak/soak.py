@@ -318,7 +318,7 @@ class Soak:
         while self.c.real and not self.over.wait(random.uniform(0.05, 0.6)):
             if not self.gates_wait:
                 area = random.choice(self.c.real)
-                header, *lines = (TOP / area / "input/profiles.csv").read_text().splitlines()
+                header, *lines = self.c.held(area, "profiles.csv").splitlines()
                 scale = random.choice([0.999, 1 / 0.999])
                 change = lambda at, first, *rest: ",".join(
                     [at, f"{float(first) * scale:.6f}", *rest]

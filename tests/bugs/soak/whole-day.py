@@ -117,7 +117,7 @@ def check():
         room.jump_to(start - 300)
         every("the jump to show", is_on_time)
         for area in room.areas if cycle % 16 == 0 else []:
-            room.deliver(area, "profiles.csv", (TOP / area / "input/profiles.csv").read_text())
+            room.deliver(area, "profiles.csv", room.held(area, "profiles.csv"))
         plant.report()
         every("the readings", lambda it: unix(room.view(it).status.metered_at) >= start - 301)
         room.wait_for_summaries()
