@@ -103,7 +103,8 @@ def may_be_unscheduled(folder: Path, output: Json, part: Json, input_changed: bo
         if any(f"for {output['start']} failed, and the plans would break" in it for it in log):
             return True
         causes = [it for it in log if f"reported cycle={output['cycle']} " in it]
-        return "forecast_error" in (folder.parent / "input/area.toml").read_text() and any(
+        settings = (folder.parent / "input/kept").glob("*_area.toml")
+        return any("forecast_error" in it.read_text() for it in settings) and any(
             "stated forecast error" in it or "nearest safe exchange" in it for it in causes
         )
     alarms = [it for it in log if f"the outputs for {output['start']} are withdrawn" in it]

@@ -270,10 +270,10 @@ def unscheduled_faults(
     for path, text in {
         folder / "now.csv": f"time,id,p_mw,q_mvar,unscheduled\n{start},store,1,0,{mark}",
         folder / "devices.csv": f"time,id,p_mw,q_mvar\n{start},store,1,0",
-        tmp_path / "input/area.toml": settings,
+        tmp_path / "input/kept/0_area.toml": settings,
         tmp_path / "log": log,
     }.items():
-        path.parent.mkdir(exist_ok=True)
+        path.parent.mkdir(exist_ok=True, parents=True)
         path.write_text(text)
     output = {"cycle": 1, "start": start, "schedule_id": None, "setpoints": []}
     output["outputs"] = [[[1, 0]]] * periods

@@ -106,5 +106,13 @@ class Exchange:
         self.url = console.stdout.readline().split()[1]
 
 
+def deliver(folder, file, text):
+    """Puts a document and its marker in a process's folder, numbered by the time."""
+    stem, ending = file.split(".")
+    name = f"{stem}@{time.time_ns()}.{ending}"
+    (folder / name).write_text(text)
+    (folder / f"{name}.ready").touch()
+
+
 def eventually(holds):
     return any(holds() or time.sleep(0.2) for _ in range(900))

@@ -10,7 +10,7 @@ import time
 from datetime import datetime
 
 import pytest
-from exchange import Exchange, eventually
+from exchange import Exchange, deliver, eventually
 from playwright.sync_api import expect
 
 CLOCK = "[clock]\ncycle_s = 8\n"
@@ -85,9 +85,8 @@ def test_it_says_that_no_outage_was_studied_and_then_names_the_worst(cluster, pa
     page.locator(".figure", has_text="In force").get_by_role("link").click()
     assert "None was studied" in page.locator("section", has_text="Worst outages").inner_text()
     page.go_back()
-    draft = cluster.top / "draft"
-    draft.write_text("contingency,element,row\nnorth-ring,branch,2\n")
-    draft.rename(cluster.top / "s1/input/contingencies.csv")
+    listed = "contingency,element,row\nnorth-ring,branch,2\n"
+    deliver(cluster.top / "s1/input", "contingencies.csv", listed)
     expect(page.get_by_text("in force: Not secure against 1 of 1")).to_be_visible()
     page.locator(".figure", has_text="In force").get_by_role("link").click()
     expect(page.locator("section", has_text="Worst outages")).to_contain_text("north-ring")

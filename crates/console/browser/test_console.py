@@ -1,6 +1,7 @@
 """The console's pages, under `flexgate up`."""
 
 import csv
+import io
 import json
 import os
 import re
@@ -12,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from exchange import eventually
+from exchange import deliver, eventually
 from playwright.sync_api import expect
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -40,6 +41,12 @@ class Cluster:
                 ):
                     return int(pid)
         raise LookupError(text)
+
+    def first_text(self, file):
+        return (self.root.parent / "fleet" / file).read_text()
+
+    def deliver(self, process, file, text):
+        deliver(self.root / "cluster" / process / "input", file, text)
 
     def at(self, view):
         return f"{self.url.split('#')[0]}#{view}"
@@ -153,15 +160,13 @@ def test_the_focus_stays_on_its_row(cluster, page):
 
 
 def test_an_old_schedule_leads_to_its_version_and_the_timeline_pages_back(cluster, page):
-    settings = cluster.root / "cluster/area-a004/input/area.toml"
-    text = re.sub(r"price_per_mwh.*\n", "", settings.read_text())
+    text = re.sub(r"price_per_mwh.*\n", "", cluster.first_text("areas/a004/area.toml"))
 
     def status():
         return json.loads(cluster.run("status", "--json"))["exchange"]["areas"][-1]
 
     for price in range(101, 123):
-        settings.with_name(".new").write_text(f"price_per_mwh = {price}\n{text}")
-        settings.with_name(".new").replace(settings)
+        cluster.deliver("area-a004", "area.toml", f"price_per_mwh = {price}\n{text}")
         while status()["terms"]["price_per_mwh"] != price:
             time.sleep(0.1)
     page.goto(cluster.at("schedule?cycle=1"))
@@ -235,32 +240,26 @@ def test_a_paused_area_shows_the_fallback_in_force(cluster, page):
 
 
 def test_what_the_registry_refuses_is_an_alarm(cluster, page):
-    settings = cluster.root / "cluster/area-a004/input/area.toml"
-    text = settings.read_text()
+    text = cluster.first_text("areas/a004/area.toml")
     for changed in [re.sub(r"price_per_mwh.*", "price_per_mwh = 1e8", text), text]:
-        settings.with_name(".new").write_text(changed)
-        settings.with_name(".new").replace(settings)
+        cluster.deliver("area-a004", "area.toml", changed)
         alarm = page.get_by_text("its summary was refused: it asks a price of 100000000")
         expect(alarm.first).to_be_visible(visible=changed != text)
         assert ("ALARM: its summary was refused" in cluster.run("status")) == (changed != text)
 
 
 def test_a_refused_file_is_an_alarm_until_it_is_mended(cluster, page):
-    profiles = cluster.root / "cluster/area-a004/input/profiles.csv"
-    text = profiles.read_text()
+    text = cluster.first_text("areas/a004/profiles.csv")
     for changed in [text + "abc\n", text]:
-        profiles.with_name(".new").write_text(changed)
-        profiles.with_name(".new").replace(profiles)
+        cluster.deliver("area-a004", "profiles.csv", changed)
         alarm = page.get_by_text("profiles.csv was refused")
         expect(alarm).to_be_visible(visible=changed != text)
 
 
 def test_a_schedulers_refused_file_is_an_alarm_and_no_schedule_uses_it(cluster, page, tmp_path):
-    interfaces = cluster.root / "cluster/scheduler-2/input/interfaces.csv"
-    text = interfaces.read_text()
+    text = cluster.first_text("interfaces.csv")
     for changed in [text.replace("a004", "a04"), text]:
-        interfaces.with_name(".new").write_text(changed)
-        interfaces.with_name(".new").replace(interfaces)
+        cluster.deliver("scheduler-2", "interfaces.csv", changed)
         alarm = "scheduler-2: interfaces.csv: it has no row for a004"
         expect(page.get_by_text(alarm)).to_be_visible(visible=changed != text)
         assert (alarm in cluster.run("status")) == (changed != text)
@@ -271,19 +270,17 @@ def test_a_schedulers_refused_file_is_an_alarm_and_no_schedule_uses_it(cluster, 
 
 
 def test_a_warning_of_a_generous_set_is_an_alarm(cluster, page):
-    devices = cluster.root / "cluster/area-a004/input/devices.csv"
-    text = devices.read_text()
+    text = cluster.first_text("areas/a004/devices.csv")
     rows = list(csv.DictReader(text.splitlines()))
-    with devices.with_name(".new").open("w", newline="") as file:
+    with io.StringIO() as file:
         writer = csv.DictWriter(file, rows[0])
         writer.writeheader()
         for row in rows:
             writer.writerow(row | {it: "1" for it in row if "efficiency" in it and row[it]})
-    devices.with_name(".new").replace(devices)
+        cluster.deliver("area-a004", "devices.csv", file.getvalue())
     alarm = page.get_by_text(re.compile("⚠ a004: its sets may be generous.*with no losses"))
     expect(alarm).to_be_visible()
-    devices.with_name(".new").write_text(text)
-    devices.with_name(".new").replace(devices)
+    cluster.deliver("area-a004", "devices.csv", text)
     expect(alarm).to_be_hidden()
 
 
@@ -293,7 +290,7 @@ def test_explain_asks_the_cluster_beside_a_folder_of_the_areas_name(cluster):
 
 
 def test_a_fallback_is_shown_and_explained(cluster, page):
-    (cluster.root / "cluster/area-a003/input/outages.csv").write_text("id\nno-such-device\n")
+    cluster.deliver("area-a003", "outages.csv", "id\nno-such-device\n")
     expect(tile(page, "a003")).to_have_text("⊘ a003 ✕")
     expect(page.get_by_text("It can't certify its input")).to_be_visible()
     alarm = page.get_by_text(re.compile(r"Cycle \d+ put \d of 4 areas on fallback"))

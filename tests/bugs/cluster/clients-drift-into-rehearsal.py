@@ -8,7 +8,7 @@ No client is restarted or reconfigured. `--control` rehearses on a port that no 
 import signal
 import time
 
-from harness import CONTROL, TOP, calls, free_port, main, say, until
+from harness import CONTROL, calls, free_port, main, say, until
 from harness.old_machines import Exchange
 
 

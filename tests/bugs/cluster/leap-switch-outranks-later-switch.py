@@ -6,7 +6,7 @@ goes back. Both then report that it has moved back. --control shifts no clock.
 
 import time
 
-from harness import CONTROL, PERIOD_S, TOP, Cluster, main, shims, unix, until
+from harness import CONTROL, PERIOD_S, Cluster, main, shims, unix, until
 
 LEAP_S = 0 if CONTROL else 86_400
 

@@ -7,7 +7,7 @@ then put right. With `--all` the other machines' clocks leap too. `--control` sh
 import sys
 import time
 
-from harness import CONTROL, PERIOD_S, TOP, Cluster, calls, iso, main, records, shims, unix, until
+from harness import CONTROL, PERIOD_S, Cluster, calls, iso, main, records, shims, unix, until
 
 LEAP_S = 0 if CONTROL else 86_400
 

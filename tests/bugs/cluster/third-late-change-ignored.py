@@ -7,7 +7,7 @@ three areas, one during each solve. With `--tie` the third change is a tie's swi
 import sys
 import time
 
-from harness import CONTROL, TOP, Cluster, Stuck, calls, main, records, say
+from harness import CONTROL, Cluster, Stuck, calls, main, records, say
 from harness.grids import tree
 
 TIE = "--tie" in sys.argv

@@ -9,7 +9,7 @@ import sys
 import threading
 import time
 
-from harness import CONTROL, TOP, Cluster, calls, main, records, unix, until
+from harness import CONTROL, Cluster, calls, main, records, unix, until
 from harness.grids import tree
 from harness.hand import Hand
 from harness.linked import Linked

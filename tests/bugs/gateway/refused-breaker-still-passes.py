@@ -18,9 +18,7 @@ def check():
     shutil.move(TOP / "t", TOP / "t.old")
     mounts.small_disk(TOP / "t", "16m")
     shutil.copytree(TOP / "t.old", TOP / "t", dirs_exist_ok=True)
-    room.deliver(
-        "t", "devices.csv", room.held("t", "devices.csv").replace("1.5,0.3", "0.7,0.3")
-    )
+    room.deliver("t", "devices.csv", room.held("t", "devices.csv").replace("1.5,0.3", "0.7,0.3"))
     source = room.source()
     gateway = Gateway(room, "gateway", "t", "t", source, {10: ("breaker", "bus:2-3", True)})
     room.start("t")

@@ -1,6 +1,5 @@
 """Area u is given t's `outputs` by mistake, and starts while t is being restarted. It must touch nothing."""
 
-import shutil
 import time
 
 from harness import CONTROL, TOP, main

@@ -5,11 +5,11 @@ disk of `state` was full for a moment before the restart (that needs the right t
 The network must stay refused, or the outputs be safe. With `--control` it is a plain restart.
 """
 
-import shutil
 import sys
 import time
 
 from harness import CONTROL, TOP, Stuck, main, mill, mounts, yard
+from harness.documents import write_plain
 
 FULL = "--full-disk" in sys.argv
 

@@ -6,7 +6,7 @@ one gate before `u`'s does. --control: both start at once.
 
 import time
 
-from harness import CONTROL, TOP, iso, main, until
+from harness import CONTROL, main, until
 from harness.tied import Tied
 
 

@@ -8,7 +8,7 @@ as by its service manager. The control starts the backup with an empty `state`.
 import subprocess
 import time
 
-from harness import rows_in, CONTROL, TOP, expect, main, records, rows, say, until
+from harness import CONTROL, TOP, expect, main, records, rows, rows_in, say, until
 from harness.linked import Linked
 
 

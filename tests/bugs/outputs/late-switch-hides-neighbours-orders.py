@@ -5,7 +5,6 @@ Area t must not count on the charge that went since. With `--control` the switch
 With `--unheard` t reports it at once, but u has been killed, and t has no rows of its own until minute 9.
 """
 
-import shutil
 import sys
 import time
 

@@ -8,7 +8,19 @@ In the control, the copy is kept outside the folder that `flexgate areas` runs.
 import subprocess
 import time
 
-from harness import rows_in, CLEANUP, CONTROL, FLEXGATE, TOP, Cluster, Stuck, main, records, rows, say, until
+from harness import (
+    CLEANUP,
+    CONTROL,
+    FLEXGATE,
+    TOP,
+    Cluster,
+    Stuck,
+    main,
+    records,
+    rows_in,
+    say,
+    until,
+)
 from harness.formats import rows_if_any
 
 
@@ -38,7 +50,9 @@ def check():
     stop(service)
     subprocess.run(["cp", "-a", real, spare], check=True)
     out = [
-        it["id"] for it in rows_in(x.held("a001", "devices.csv")) if it["kind"] in ("battery", "charger")
+        it["id"]
+        for it in rows_in(x.held("a001", "devices.csv"))
+        if it["kind"] in ("battery", "charger")
     ]
     x.deliver("a001", "outages.csv", "\n".join(["id", *out, ""]))
     for start in range(1, 7):

@@ -7,7 +7,7 @@ import time
 from signal import SIGCONT, SIGSTOP
 from sys import argv
 
-from harness import CONTROL, TOP, iso, main, records, say, until
+from harness import CONTROL, main, records, say, until
 from harness.tied import Tied
 
 

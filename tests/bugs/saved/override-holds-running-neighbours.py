@@ -6,7 +6,7 @@
 import time
 from sys import argv
 
-from harness import CONTROL, TOP, main
+from harness import CONTROL, main
 from harness.tied import ShortSighted, Tied
 
 

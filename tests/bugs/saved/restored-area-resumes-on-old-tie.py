@@ -7,7 +7,7 @@ has none to refuse. --full: it is long enough. --control: the tie never switches
 import time
 from sys import argv
 
-from harness import CONTROL, TOP, main
+from harness import CONTROL, main
 from harness.formats import rows_if_any
 from harness.tied import ShortSighted, Tied
 

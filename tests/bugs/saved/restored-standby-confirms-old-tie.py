@@ -5,7 +5,7 @@ After the restore the standby starts first. --control: the copy that was active 
 
 import time
 
-from harness import CONTROL, TOP, main
+from harness import CONTROL, main
 from harness.tied import Tied
 
 

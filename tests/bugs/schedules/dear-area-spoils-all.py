@@ -7,7 +7,7 @@ fallback; with --overload only one is. --control leaves the price as it was, wit
 import re
 import sys
 
-from harness import CONTROL, TOP, Cluster, expect, main, until
+from harness import CONTROL, Cluster, expect, main, until
 
 DEAR = "a003"
 

@@ -20,7 +20,7 @@ from collections import Counter
 from contextlib import suppress
 
 import checker
-from harness import CLEANUP, TOP, Failed, Stuck, calls, iso, main, records, unix, until
+from harness import CLEANUP, Failed, Stuck, calls, iso, main, records, unix, until
 from harness.api import Caller
 from harness.hand import Hand
 from harness.linked import Linked

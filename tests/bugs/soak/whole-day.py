@@ -13,7 +13,7 @@ from collections import Counter, defaultdict
 
 from harness.control_room import ControlRoom, are_alike
 from harness.formats import PERIOD_S, rows_if_any, unix
-from harness.script import TOP, main, say
+from harness.script import main, say
 
 CYCLES = 96
 # What the manual allows a dead area, a paused one, and an ended period, with time for the master to hear.
