@@ -24,7 +24,7 @@ def worst_current():
     return max(
         current(4 * sun - (3 + 0.9j) + it, root)
         for it in errors
-        for sun in (1, 0.8)
+        for sun in (1.2, 0.8)
         for root in BAND
     )
 

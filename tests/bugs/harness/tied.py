@@ -8,9 +8,9 @@ from .room import Room, loading
 
 
 class Tied(Room):
-    def __init__(self, has_shed=False):
+    def __init__(self, has_shed=False, **options):
         """The shed is on a second tie."""
-        super().__init__(("t", "u"))
+        super().__init__(("t", "u"), **options)
         ties = '}, { tie = "shed", branch = "bus:2-4" }]' if has_shed else "}]"
         for area in self.areas:
             config = TOP / area / "config.toml"
@@ -90,9 +90,3 @@ class Tied(Room):
         feeder, verdict = self.view("t").ties["hydro"].feeder, records.Verdict.Name(result.verdict)
         line = f"feeder {feeder}; {verdict}; line at {load:.0%}; /health {self.health('t')}"
         return load < 1.02, line
-
-
-class ShortSighted(Tied):
-    """Its forecasts cover the first two cycles, and are too short for a summary of the third."""
-
-    FORECAST_END = 97

@@ -51,12 +51,11 @@ def check():
     x.pass_gate(0)
     x.expect("u's rows", lambda: x.orders(0))
 
-    report = lambda: (
-        x.deliver(
-            "area" if UNHEARD else "u", "ties.csv", f"time,tie,feeder\n{iso(x.at(0, 1))},k,t\n"
-        )
-        or time.sleep(3)
-    )
+    def report():
+        switch = f"time,tie,feeder\n{iso(x.at(0, 1))},k,t\n"
+        x.deliver("area" if UNHEARD else "u", "ties.csv", switch)
+        time.sleep(3)
+
     x.go_to(0, 1)
     time.sleep(2)
     if UNHEARD:

@@ -7,11 +7,11 @@ import time
 from sys import argv
 
 from harness import CONTROL, main
-from harness.tied import ShortSighted, Tied
+from harness.tied import Tied
 
 
 def check():
-    x = ShortSighted() if "--short" in argv else Tied()
+    x = Tied(short_sighted=["t", "u"] if "--short" in argv else ())
     x.start_areas("t", "u")
     x.pass_two_gates()
     x.jump_to(x.first + 10)

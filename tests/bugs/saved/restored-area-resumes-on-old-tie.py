@@ -9,11 +9,11 @@ from sys import argv
 
 from harness import CONTROL, main
 from harness.formats import rows_if_any
-from harness.tied import ShortSighted, Tied
+from harness.tied import Tied
 
 
 def check():
-    x = Tied() if "--full" in argv else ShortSighted()
+    x = Tied(short_sighted=() if "--full" in argv else ["t"])
     x.start_areas("t", "u")
     x.pass_two_gates()
     x.jump_to(x.first + 610)
