@@ -6,7 +6,7 @@ It then follows that schedule and writes its files, but reports no violation. In
 
 import signal
 
-from harness import CONTROL, TOP, Cluster, http, main, rows, until
+from harness import CONTROL, Cluster, http, main, rows_in, until
 
 
 class Watched(Cluster):
@@ -32,7 +32,7 @@ def check():
         "a publisher",
         lambda: next((it for it in x.schedulers if x.figures(it)["published_total"]), None),
     )
-    profile = rows(TOP / first / "input/profiles.csv")
+    profile = rows_in(x.held(first, "profiles.csv"))
     text = "time,load\n" + "".join(f"{it['time']},{float(it['load']) * 4:.4f}\n" for it in profile)
     assert x.put(first, "profiles.csv", text, 20)[0] == 200
     x.feed()
