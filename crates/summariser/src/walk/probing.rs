@@ -38,6 +38,17 @@ const WIDE_SWING: f64 = 0.02;
 impl Walker<'_> {
     /// Runs every probe, and makes the sketch's rings of where they end.
     pub(super) fn trace(&mut self, scribe: &mut Scribe, sketch: &mut Sketch) -> Result<(), Error> {
+        // Reserves that were scaled to another period's proof can leave no dispatch at all. The centre was found without that.
+        if !self.trace_once(scribe, sketch)? && !self.leg.stance.calibration.is_neutral() {
+            self.leg.stance.calibration = Default::default();
+            self.across.tracer.calibrate(&self.leg.stance.calibration);
+            self.trace_once(scribe, sketch)?;
+        }
+        Ok(())
+    }
+
+    /// Also tells whether at least half of each batch found a dispatch.
+    fn trace_once(&mut self, scribe: &mut Scribe, sketch: &mut Sketch) -> Result<bool, Error> {
         let period = scribe.stage.period();
         let (Run { day, meter, .. }, stance) = (self.job.run, &mut self.leg.stance);
         let is_strained = stance.strain.is_any();
@@ -77,6 +88,7 @@ impl Walker<'_> {
             layout.boundary().len()
         };
         let hinted = layout.spread(outer::most_hints(day, probes));
+        let mut has_room = true;
         for (batch, probes) in self.leg.stance.layout.batches() {
             meter.pulse()?;
             // Only the boundary sets the coverage.
@@ -97,6 +109,8 @@ impl Walker<'_> {
             let roles = Vec::from_iter(probes.iter().map(|it| Role::Share(levels[it.level])));
             let write = |outputs: Outputs| scribe.positions_in_lanes(&roles, outputs);
             let witnesses = self.across.tracer.trace_as(batch, &tasks, write);
+            let hopeless = witnesses.iter().filter(|it| it.slack <= HOPELESS_SLACK);
+            has_room &= 2 * hopeless.count() <= witnesses.len();
             for (lane, (probe, witness)) in probes.iter_mut().zip(witnesses).enumerate() {
                 let is_hinted = hinted.contains(&sketch.points.len());
                 let hint = is_hinted.then(|| outer::hint(self.across.tracer.prices(lane)));
@@ -117,7 +131,7 @@ impl Walker<'_> {
             }
         }
         sketch.rings = self.leg.stance.layout.rings();
-        Ok(())
+        Ok(has_room)
     }
 }
 

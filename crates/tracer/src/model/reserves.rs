@@ -15,6 +15,13 @@ const FACTORS: [f32; 2] = [0.6, 3.0];
 #[derive(Clone, Debug, Default)]
 pub struct Calibration(pub(crate) Arc<[[[f32; 2]; 3]]>);
 
+impl Calibration {
+    /// Whether it leaves every estimate as it is.
+    pub fn is_neutral(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 impl Model {
     /// Makes the witnesses of some periods leave `raise` times the `room` at each limit, beyond their margins.
     /// That has a period in each lane, in per unit for a voltage and as a share of the rating for a current.
