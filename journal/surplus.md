@@ -30,11 +30,13 @@ These are four generated areas, with a share of their solar plants made fixed an
 | --- | --- | --- | --- | --- |
 | a quarter, 10% | 0.999, 0.99 | 0.999, 0.99 | 1.000, 0.99 | 0.998, 0.99 |
 | half, 10% | 0.995, 0.98 | 0.997, 0.99 | 1.000, 1.00 | 1.000, 0.99 |
-| a quarter, 30% | 0.957, 0.15 | 0.997, 0.99 | 0.999, 0.99 | 0.998, 0.98 |
+| a quarter, 30% | 1.005, 0.15 before the mend below | 0.997, 0.99 | 0.999, 0.99 | 0.998, 0.98 |
 
-We didn't find out how much of that one period's 0.15 is real. Time was not measured.
+Time was not measured.
 
 ## What went wrong
 
 - Two tests had fixed plants that nearly filled a rating on the forecast, and were now rightly refused. Their plants now nearly fill it under the surplus.
+- Three periods of `tiny` kept 0.15, which we first took for the real cost. The referee found a true region nine times as large. The tracer scales its reserves by what the last proof needed, up to threefold, and
+  that left noon no dispatch at all. Tracing again from cold lanes changed nothing. A calibration is now dropped when most of a batch finds no dispatch, and those periods keep as much as in 0.5.0. None of the other eleven areas changed.
 - Two areas with steep Q(P) curves were now wrongly refused. We suspected the verifier's bounds, but it was never asked: [an appeal gave up too soon](bugs/steep-curve-refused-under-error.md).

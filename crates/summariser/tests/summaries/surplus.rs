@@ -7,7 +7,7 @@ use dispatcher::{complete, dispatch};
 use grid::{Area, AreaFiles, Conditions, Day, Edition, Validity};
 
 use crate::feeder;
-use crate::judge::full;
+use crate::judge::{full, slice};
 
 /// Each gives about 2.2 MW, behind a cable of 3 MVA that a battery can fill.
 const PLANTS: [&str; 4] = [
@@ -98,5 +98,32 @@ fn a_day_with_no_such_generation_is_stored_as_it_was() {
     for (plant, sun) in [("roofs,4,solar,4,0,,,,,sun,,,", FORECAST), (PLANTS[0], 0.0)] {
         let [then, now] = [Edition::Fifth, Edition::Current].map(|it| day(it, plant, sun));
         assert_eq!((then.stored(), then.digest()), (now.stored(), now.digest()));
+    }
+}
+
+/// At night the proof needs several times the estimated room at the roofs' ceiling. At noon that factor would leave none.
+#[test]
+fn a_sunny_period_keeps_as_much_in_its_day_as_alone() {
+    let mut files = feeder::files(&[
+        "roofs,3,load,-0.8,,,,,,sun,",
+        "shed,3,battery,1,0.1,1.1,2,0.5,,,",
+    ]);
+    (files.settings).extend(b"forecast_error = { load = 0.05, solar = 0.3 }");
+    files.network = "mpc.version = '2'; mpc.baseMVA = 10; mpc.gen = [1 0 0 99 -99 1 10 1 99 -99];
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0.5 0.1 0 0 1 1 0 20 1 1.05 0.9
+3 1 0 0 0 0 1 1 0 20 1 1.05 0.9; 4 1 1.5 0.3 0 0 1 1 0 20 1 1.05 0.9];
+mpc.branch = [1 2 0.01 0.06 0 8 0 0 0 0 1 -360 360; 2 3 0.4 0.1 0 3 0 0 0 0 1 -360 360
+2 4 0.4 0.1 0 3 0 0 0 0 1 -360 360];"
+        .into();
+    let (area, day) = (Area::parse(&files).unwrap(), feeder::day_of(&files));
+    let whole = full(&day).unwrap();
+    for period in 5..12 {
+        let alone = full(&area.day(&Conditions::new(day.time(period), 1)).unwrap()).unwrap();
+        let [own, alone] = [
+            &whole.summary().periods[period],
+            &alone.summary().periods[0],
+        ]
+        .map(|it| slice(it, &[1.0]).area());
+        assert!(own > 0.8 * alone, "period {period}: {own} of {alone}");
     }
 }
