@@ -36,7 +36,7 @@ Time was not measured.
 
 ## What went wrong
 
-- Two tests had fixed plants that nearly filled a rating on the forecast, and were now rightly refused. Their plants now nearly fill it under the surplus.
+- Four tests had fixed plants that nearly filled a rating on the forecast, and were now rightly refused. Their worst cases now have the surplus, with the same room to spare.
 - Three periods of `tiny` kept 0.15, which we first took for the real cost. The referee found a true region nine times as large. The tracer scales its reserves by what the last proof needed, up to threefold, and
   that left noon no dispatch at all. Tracing again from cold lanes changed nothing. A calibration is now dropped when most of a batch finds no dispatch, and those periods keep as much as in 0.5.0. None of the other eleven areas changed.
 - Two areas with steep Q(P) curves were now wrongly refused. We suspected the verifier's bounds, but it was never asked: [an appeal gave up too soon](bugs/steep-curve-refused-under-error.md).
