@@ -21,3 +21,4 @@ Now each limit that binds is tested by power flows with every bus's power at 1, 
 says what that much more is worth. The bound gives up just that. With no collapse in reach it is still the floor.
 
 From 500 buses, the second solve is skipped where that worth is under 0.1% of the cost. Small grids still take it, since it is cheap there.
+The congested day of 3,800 areas that showed the useless bound was not run again. A cut of it, with 760 areas and 12 periods, had a close bound both before and after.

@@ -16,4 +16,4 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Restores | An area that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
 | Deliveries | With wrong clocks and `trial = true`, a load left two ties disputed | Seen once |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
-| Optimiser | On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once |
+| Optimiser | On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once. Over four periods with ramps of 3% it didn't recur: two trips were left, and solving each period alone within its neighbours' ramps left the same number. Ipopt wasn't run |
