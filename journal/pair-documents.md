@@ -42,6 +42,9 @@ It catches four planted breaches. It replaces the seeded histories of one list, 
 
 ## What went wrong on the way
 
+- An invalid forecast got 200, in 1 seed of 160. It came just after a claim, before the copy judged anything, and was retired while its answer waited. A retired document was taken to be as safe as those that replaced it. The answer now waits for its own verdict.
+- The active copy saved the standby's verdicts before it sent its journal. With its disk hung, the standby fell behind and could never take over. The simulation missed that, and `hung-disk-keeps-area.py` found it.
+- A handover could begin in the 100 ms before the folder was next polled, and then waited for a summary that the new input had made impossible. It now has the copy look first.
 - A waiting copy that was restored to before its first start found its plain files refused, once it had followed the other: that one had long retired revision 0. They are now kept, and give way as any first files do.
 - A document whose bytes had rotted came back from the other copy, and counted as accepted in memory but not on disk. The index had been written afresh without it.
 - The first draft cleared the fault for a full disk whenever a call carried no document, so the copy would never have given way. It also let that fault stop the journal's updates, which giving way waits for.

@@ -220,6 +220,7 @@ impl Site for Arc<Station> {
     async fn keeps(&self) -> Option<Digest> {
         let pair = self.pair.clone()?;
         let left = (*lock(&pair.keeps))?;
+        self.catch_up(&pair).await;
         let answers = self.blocking(move |it| it.has_inputs_of_summary(&pair));
         answers.await.then_some(left)
     }

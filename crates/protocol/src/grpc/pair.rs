@@ -45,7 +45,8 @@ const PIECE_BYTES: usize = 64 << 10;
 const MOST_BYTES: usize = 1 << 30;
 /// How long a handshake, a piece or an answer may take.
 const SILENCE: Duration = Duration::from_secs(30);
-const MOST_CONNECTIONS: usize = 900;
+/// Each area may have four.
+const MOST_CONNECTIONS: usize = 1200;
 
 trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}

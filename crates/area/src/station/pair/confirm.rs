@@ -89,7 +89,7 @@ impl Station {
         }
     }
 
-    /// The answer to a document that this machine has synced and, unless it is a standby, accepted.
+    /// The answer to a document that this machine has synced, and has not refused.
     pub(in crate::station) async fn confirm(self: &Arc<Self>, id: &Id) -> Answer {
         let role = self.pair.as_ref().map(|it| (it, *it.role.borrow()));
         let outcome = match role {
@@ -102,6 +102,12 @@ impl Station {
 
     async fn secure(self: &Arc<Self>, id: &Id) -> Result<(), String> {
         let deadline = Instant::now() + PATIENCE;
+        // Just after a claim it may have yet to be judged, and be retired as invalid meanwhile.
+        let mut holdings = self.kept.watch();
+        let is_accepted = async { holdings.wait_for(|it| it.is_accepted(id)).await.is_ok() };
+        if timeout_at(deadline, is_accepted).await != Ok(true) {
+            return Err("has yet to be accepted".into());
+        }
         if let Some(pair) = self
             .pair
             .as_ref()
@@ -166,7 +172,7 @@ impl Pair {
                 true => Vec::from_iter(own.of(&id.name.file).map(|it| it.id.clone())),
                 false => vec![id.clone()],
             };
-            let ids = ids.into_iter().filter(|it| it == id || own.is_accepted(it));
+            let ids = ids.into_iter().filter(|it| own.is_accepted(it));
             if let Ok(true) = self.other.call(Request::Has(ids.collect())).await {
                 return;
             }

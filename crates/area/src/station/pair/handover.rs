@@ -16,7 +16,7 @@ use summary::Basis;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Pair;
-use super::messages::{Remote, Request, Role};
+use super::messages::{CopyStatus, Remote, Request, Role};
 use super::sharing::OTHERS;
 use crate::agent::next_gate;
 use crate::station::state::{State, TICK};
@@ -34,7 +34,10 @@ const CLEAR_OF_GATE: SignedDuration = SignedDuration::from_mins(1);
 pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duration) -> Result<bool> {
     let (deadline, mut had_summary) = (Instant::now() + limit, None);
     let mut advance = async || {
-        let ours = own.ask().await.context("this machine's copy")?;
+        let ours: CopyStatus = own
+            .call(Request::Look)
+            .await
+            .context("this machine's copy")?;
         let other = Remote {
             link: own.link.clone(),
             address: ours.peer,

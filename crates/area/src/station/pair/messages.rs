@@ -19,6 +19,8 @@ use crate::station::record::Entry;
 pub enum Request {
     /// Answered with a [`CopyStatus`].
     Ask,
+    /// The same, once it has taken in what lies in its folder.
+    Look,
     /// The incarnation that began with one of these tokens gives way, so its silence need not be waited for.
     /// This summary may stay current.
     GiveWay(Vec<u64>, Option<Digest>),
@@ -164,7 +166,7 @@ pub struct Remote {
 impl Remote {
     pub(super) async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         let (lane, room) = match &request {
-            Request::Ask | Request::GiveWay(..) | Request::Update(_) => (RECORD, 0),
+            Request::Ask | Request::Look | Request::GiveWay(..) | Request::Update(_) => (RECORD, 0),
             Request::Share(it) => (RECORD, it.documents.iter().map(|it| it.bytes.len()).sum()),
             Request::Has(_) | Request::Judge(_) => ("answers", 0),
             Request::Compare(_) | Request::Describe(_) | Request::Read(..) => {

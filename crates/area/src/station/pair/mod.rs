@@ -73,6 +73,8 @@ pub struct Pair {
     is_other_cut_off: AtomicBool,
     /// What the other copy last said of its documents.
     heard: watch::Sender<Option<messages::Stock>>,
+    /// The same, if it was a reply.
+    replied: watch::Sender<Option<messages::Stock>>,
     /// Since when it has had one that this copy lacks.
     ahead: Mutex<Option<(Instant, documents::Id)>>,
     /// As [`messages::Stock::replaced`], of this copy.
@@ -103,6 +105,7 @@ impl Pair {
             lags: Mutex::default(),
             is_other_cut_off: false.into(),
             heard: watch::Sender::default(),
+            replied: watch::Sender::default(),
             ahead: Mutex::default(),
             replaced: Mutex::default(),
             updated_at: Mutex::default(),

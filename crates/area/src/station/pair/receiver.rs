@@ -1,5 +1,6 @@
 //! Answers the other copy.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +48,10 @@ impl Station {
         };
         match request {
             Request::Ask => encode(Ok(self.copy_status(&pair))),
+            Request::Look => {
+                self.catch_up(&pair).await;
+                encode(Ok(self.copy_status(&pair)))
+            }
             Request::GiveWay(tokens, keeps) => encode(pair.check_waiting().map(|_| {
                 *lock(&pair.keeps) = keeps;
                 *lock(&pair.given) = Some((tokio::time::Instant::now(), tokens));
@@ -85,6 +90,24 @@ impl Station {
             .borrow()
             .files
             .contains_key(grid::AreaFiles::SETTINGS)
+    }
+
+    /// The folder is only polled, and a document that came a moment ago may end the summary.
+    /// It doesn't wait long, since a disk that hangs is a reason to hand over.
+    pub(in crate::station) async fn catch_up(self: &Arc<Self>, pair: &Pair) {
+        let catch_up = async {
+            self.take_in().await;
+            if matches!(*pair.role.borrow(), Role::Active { .. }) {
+                let own = self.ask(|it| it.revision().highest()).await.into_iter();
+                let own = BTreeMap::from_iter(own.map(|it| (it.0, it.1.to_string())));
+                _ = self
+                    .status
+                    .subscribe()
+                    .wait_for(|it| it.revisions == own)
+                    .await;
+            }
+        };
+        _ = tokio::time::timeout(2 * MOMENT, catch_up).await;
     }
 
     fn copy_status(&self, pair: &Pair) -> CopyStatus {

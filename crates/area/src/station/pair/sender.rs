@@ -120,6 +120,14 @@ impl Station {
         let Some(pair) = &self.pair else {
             return pending().await;
         };
+        tokio::select! {
+            biased;
+            never = self.keep_following(pair) => never,
+            never = self.ship_in_each_role(pair) => never,
+        }
+    }
+
+    async fn ship_in_each_role(self: &Arc<Self>, pair: &Pair) -> Infallible {
         let mut roles = pair.role.subscribe();
         loop {
             lock(&pair.lags).clear();

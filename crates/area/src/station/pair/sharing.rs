@@ -47,6 +47,16 @@ impl Pair {
         theirs
     }
 
+    fn stock_of(&self, own: &Holdings, theirs: &Inventory) -> Stock {
+        Stock {
+            is_active: matches!(*self.role.borrow(), Role::Active { .. }),
+            inventory: own.inventory(),
+            spent: own.spent_in(theirs),
+            strangers: first::strangers(own, theirs),
+            replaced: lock(&self.replaced).clone(),
+        }
+    }
+
     fn their_inventory(&self) -> Inventory {
         let heard = self.heard.borrow();
         (heard.as_ref()).map_or_else(Inventory::default, |it| it.inventory.clone())
@@ -108,7 +118,7 @@ impl Station {
         let mut wanted = Vec::new();
         for _ in 0..MOST_CALLS {
             let own = self.kept.holdings();
-            let stock = self.stock(pair, &own, &pair.their_inventory()).await;
+            let stock = pair.stock_of(&own, &pair.their_inventory());
             let mut room = BATCH_BYTES;
             let documents = wanted.iter().filter_map(|it| own.get(it)).take_while(|it| {
                 let left = room.saturating_sub(it.bytes.len());
@@ -123,9 +133,8 @@ impl Station {
             wanted = reply.wanted;
             let is_told = own.spent_in(&reply.stock.inventory) == stock.spent
                 && first::strangers(&own, &reply.stock.inventory) == stock.strangers;
-            // This machine's disk has its own fault, and must not keep the journal from the other.
-            let theirs = pair.weigh(reply.stock);
-            _ = self.take_stock(pair, theirs, Vec::new()).await;
+            pair.heard.send_replace(Some(reply.stock.clone()));
+            pair.replied.send_replace(Some(reply.stock));
             if wanted.is_empty() && is_told {
                 break;
             }
@@ -142,25 +151,28 @@ impl Station {
             let arrived = now.checked_sub(age.unwrap_or_default());
             document.arrived = arrived.unwrap_or(now).max(SystemTime::UNIX_EPOCH);
         }
-        let note = self.take_stock(pair, theirs.clone(), documents).await?;
+        let note = self.take_stock(pair, &theirs, documents).await;
+        pair.heard.send_replace(Some(theirs.clone()));
+        let note = note?;
         let own = self.kept.holdings();
         let is_wanted = |it: &&Id| !own.knows(it) && is_welcome(it, &own, &theirs, &note);
         Ok(Reply {
             wanted: Vec::from_iter(theirs.inventory.held.keys().filter(is_wanted).cloned()),
-            stock: self.stock(pair, &own, &theirs.inventory).await,
+            stock: pair.stock_of(&own, &theirs.inventory),
         })
     }
 
-    async fn stock(self: &Arc<Self>, pair: &Pair, own: &Holdings, theirs: &Inventory) -> Stock {
-        let replaced = self.kept.replaced().await.unwrap_or_default();
-        let replaced = first::unsettled(own, replaced);
-        lock(&pair.replaced).clone_from(&replaced);
-        Stock {
-            is_active: matches!(*pair.role.borrow(), Role::Active { .. }),
-            inventory: own.inventory(),
-            spent: own.spent_in(theirs),
-            strangers: first::strangers(own, theirs),
-            replaced,
+    /// Takes the verdicts in the other copy's replies. It is apart from [`Self::share`], since a disk that
+    /// is full or hangs here must not keep the journal from the copy that would take over.
+    pub(super) async fn keep_following(self: &Arc<Self>, pair: &Pair) -> Infallible {
+        let mut replied = pair.replied.subscribe();
+        loop {
+            let theirs = replied.borrow_and_update().clone();
+            if let Some(theirs) = theirs {
+                // A failure raises a fault, and the next reply is another try.
+                _ = self.take_stock(pair, &pair.weigh(theirs), Vec::new()).await;
+            }
+            _ = replied.changed().await;
         }
     }
 
@@ -188,22 +200,28 @@ impl Station {
     async fn take_stock(
         self: &Arc<Self>,
         pair: &Pair,
-        stock: Stock,
+        stock: &Stock,
         documents: Vec<Document>,
     ) -> Result<Testimony> {
         let note = self.testimony(stock.inventory.held.keys().cloned()).await;
         let before = self.kept.holdings();
-        let saved = self.save_stock(&stock, documents, &note).await;
+        let saved = self.save_stock(stock, documents, &note).await;
         let own = self.kept.holdings();
         let mut ties = stock.inventory.held.keys();
         let has_ties = ties.all(|it| it.name.file != TIE_SWITCHES || own.knows(it));
-        pair.heard.send_replace(Some(stock));
         if let Err(error) = &saved {
             self.fault(OTHERS, Some(format!("the {OTHERS} can't be kept: {error}")));
-        } else if pair.awaited(&own).is_none() {
+        } else if stock
+            .inventory
+            .held
+            .keys()
+            .all(|it| own.knows(it) || first::is_first(it))
+        {
             self.fault(OTHERS, None);
         }
         saved?;
+        let replaced = self.kept.replaced().await.unwrap_or_default();
+        *lock(&pair.replaced) = first::unsettled(&own, replaced);
         if own != before {
             self.blocking(Station::judge).await;
         }

@@ -8,7 +8,7 @@ mod senders;
 
 use std::time::Duration;
 
-use disk::SimulatedDisk;
+use disk::{Disk, SimulatedDisk};
 use jiff::SignedDuration;
 use rand::Rng;
 
@@ -26,6 +26,8 @@ struct Deliveries {
     /// Of each copy's input folder, and of the registry.
     folders: [SimulatedDisk; 2],
     registry: Option<SimulatedDisk>,
+    /// Such a copy can't tell that it had yet to begin, so it asks for its plain files to be removed.
+    has_lost_index: [bool; 2],
 }
 
 /// Every fourth seed has one copy alone. Also gives how many documents got 200 while faults were played.
@@ -53,6 +55,7 @@ pub fn simulate_documents(seed: u64) -> (Verdict, usize) {
         audit: Default::default(),
         folders,
         registry: None,
+        has_lost_index: [false; 2],
     };
     own.watch(Duration::from_secs(5));
     for _ in 0..ROUNDS {
@@ -149,7 +152,8 @@ impl Deliveries {
             19 => {
                 world.kill(name, Loss::Unsynced);
                 let folder = host.folder().after_power_cut();
-                folder.corrupt(documents::KEPT);
+                let rotten = folder.corrupt(documents::KEPT);
+                self.has_lost_index[copy] |= rotten.is_some_and(|it| it.ends_with("index"));
                 self.replace_folder(copy, folder);
             }
             _ => self.heal(),
@@ -211,6 +215,12 @@ impl Deliveries {
         self.heal();
         self.watch(2 * TAKEOVER);
         self.check_calm();
+        for copy in self.copies().filter(|it| self.has_lost_index[*it]) {
+            let folder = self.run.hosts[copy].folder();
+            let mut plain = folder.list("").unwrap_or_default();
+            plain.retain(|it| !it.contains('@'));
+            plain.iter().for_each(|it| _ = folder.remove(it));
+        }
         self.send_last();
         self.watch(TAKEOVER);
         self.check_calm();

@@ -11,7 +11,7 @@ use rand::Rng;
 use summary::Digest;
 
 use super::Deliveries;
-use crate::plant::feeder::{DEVICES, start_of};
+use crate::plant::feeder::{DEVICES, NETWORK, SETTINGS, start_of};
 use crate::plant::{COPIES, PROMISED};
 
 pub const FORECAST: &str = "profiles.csv";
@@ -181,6 +181,21 @@ impl Deliveries {
     /// With no fault left, a new document of each file gets 200 from either copy.
     pub(super) fn send_last(&mut self) {
         let first = self.run.feeder.period().min(self.run.open);
+        // A disk may have rotted that had the only copy of one, and a model is valid only as a whole.
+        let (copy, model) = (
+            self.any_copy(),
+            [("area.toml", SETTINGS), ("network.m", NETWORK)],
+        );
+        let mut whole = Vec::from(model.map(|(file, text)| self.next(file, text, 0)));
+        whole.extend([
+            self.next("devices.csv", devices(true), 0),
+            self.outages("b"),
+            self.forecast(first),
+        ]);
+        whole
+            .into_iter()
+            .for_each(|it| self.leave_in_folder(copy, it));
+        self.watch(PROMISED);
         let last = [
             self.next("devices.csv", devices(true), 0),
             self.outages("b"),

@@ -262,3 +262,26 @@ async fn a_plain_name_is_numbered_above_a_noted_revision_that_the_copy_lacks() {
     assert_eq!(copies.standby.send(OUTAGES, "id"), Ok(()));
     assert_eq!(copies.standby.digest().err(), None);
 }
+
+#[test]
+fn only_a_copy_that_is_alone_numbers_a_plain_name_before_it_reaches_the_registry() {
+    let mut rig = Rig::with_readings();
+    assert_eq!(rig.send(OUTAGES, FARM_IS_OUT), Ok(()));
+    assert_eq!(outages(&rig).unwrap(), FARM_IS_OUT);
+    Wire::from(&mut rig, Duration::ZERO);
+    rig.restart();
+    assert!(rig.send(OUTAGES, "id").unwrap_err().starts_with("503"));
+}
+
+#[tokio::test]
+async fn a_document_that_was_retired_without_being_accepted_gets_no_200() {
+    let copies = Copies::in_step("id").await;
+    let id = copies.put(&copies.active, "charge.csv", "time,id");
+    copies.put(&copies.active, "charge.csv", CHARGE);
+    copies.ship().await;
+    assert!(copies.active.station.kept.holdings().is_retired(&id));
+    assert_eq!(
+        copies.run(copies.active.station.confirm(&id)).await.code(),
+        202
+    );
+}
