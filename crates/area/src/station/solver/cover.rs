@@ -64,10 +64,20 @@ impl Cover {
             self.proved.get_or_insert(coarse);
             return None;
         }
+        Some(self.newest())
+    }
+
+    /// Whether a reading has come since the run for `case` was ordered.
+    pub fn has_news_for(&self, case: &Case) -> bool {
+        self.case.digest == case.digest && self.covered.digest != case.digest
+    }
+
+    /// Its case with the newest reading that it has covered.
+    pub fn newest(&self) -> Case {
         let mut newest = self.covered.clone();
         // Its own may be cut to the enrolment.
         Arc::make_mut(&mut newest.day).exchange = self.case.day.exchange.clone();
-        Some(newest)
+        newest
     }
 
     /// Whether nothing has changed in its periods but the stores' charges, and those only a little.

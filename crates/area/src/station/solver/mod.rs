@@ -203,13 +203,23 @@ impl Solver {
         pace.set_up();
         pace.await_turn()?;
         let spool = self.packs.spool();
+        // A coarse summary has no room beside a store that its plan fills, so it would only be made twice.
+        let is_due = coarse.is_some() && pace.is_late();
+        let newest = (lock(&self.cover).as_ref())
+            .filter(|it| is_due && it.has_news_for(case))
+            .map(Cover::newest);
+        if let Some(newest) = &newest
+            && let Ok(run) = Run::resuming(&newest.day, spool.clone(), pace, &mut warm)
+        {
+            self.send_coarse((&run, &spool), [case, newest], pace, &mut coarse);
+        }
         let run = Run::resuming(&case.day, spool.clone(), pace, &mut warm)?;
         let full = run.begin_full(&self.settings, &mut warm);
         let is_long = full.open_periods() > SHORT_RUN;
         pace.open(full.open_periods());
         coarse.take_if(|_| !is_long);
         if pace.is_late() {
-            self.send_coarse((&run, &spool), case, pace, &mut coarse);
+            self.send_coarse((&run, &spool), [case; 2], pace, &mut coarse);
         }
         let full = std::thread::scope(|scope| {
             let (running, ended) = mpsc::channel::<()>();
@@ -218,7 +228,7 @@ impl Solver {
                 scope.spawn(move || {
                     while ended.recv_timeout(LOOK) == Err(RecvTimeoutError::Timeout) {
                         if pace.is_late() {
-                            return self.send_coarse(run, case, pace, coarse);
+                            return self.send_coarse(run, [case; 2], pace, coarse);
                         }
                     }
                 });
@@ -238,7 +248,7 @@ impl Solver {
                     &Run::resuming(&case.day, spool.clone(), pace, &mut warm)?,
                     &spool,
                 ),
-                case,
+                [case; 2],
                 pace,
                 &mut coarse,
             );
@@ -246,16 +256,16 @@ impl Solver {
         Ok(full?)
     }
 
-    /// Does nothing without a sender, and keeps it if the run is stopped.
+    /// The run is `of` the case, or of a newer reading. It does nothing without a sender, and keeps it if the run is stopped.
     fn send_coarse(
         &self,
         (run, spool): (&Run, &Spool),
-        case: &Case,
+        [case, of]: [&Case; 2],
         pace: &Pace,
         sender: &mut Option<oneshot::Sender<Proof>>,
     ) {
         let Some(taken) = sender.take() else { return };
-        let packed = pace.coarsely(|| self.counting_coarse((run, spool), case, pace));
+        let packed = pace.coarsely(|| self.counting_coarse((run, spool), [case, of], pace));
         let packed = packed.and_then(|(coarse, case)| {
             *lock(&self.coarse) = Some(coarse.evidence().clone());
             self.pack(&coarse, &case)
@@ -274,10 +284,10 @@ impl Solver {
     fn counting_coarse(
         &self,
         (run, spool): (&Run, &Spool),
-        case: &Case,
+        [case, of]: [&Case; 2],
         pace: &Pace,
     ) -> anyhow::Result<(Certified, Case)> {
-        let (mut coarse, mut of) = (run.coarse()?, case.clone());
+        let (mut coarse, mut of) = (run.coarse()?, of.clone());
         for again in 0.. {
             let mut cover = lock(&self.cover);
             let own = cover.as_mut().filter(|it| it.case.digest == case.digest);
