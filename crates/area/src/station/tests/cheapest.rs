@@ -3,20 +3,30 @@
 use super::plant::Plant;
 use super::*;
 
-/// The sun gives 0.8 MW of the mill's 1 MW, and one battery is far fuller than the other.
+/// The mill draws 1 MW, of which the sun plans to give 0.4 and an engine, at 40% of its power, 0.4 too.
 fn sunny(errors: [f64; 2]) -> Plant {
     let mut plant = Plant::new([1.8, 0.3], errors);
-    plant.sun = (0..30).map(|it| (it, 0.8)).collect();
+    let devices = plant.rig.read("devices.csv").replace('\n', ",\n");
+    let devices = devices.replacen(",\n", ",p_min_mw\n", 1) + ",\nengine,2,chp,1,0.3,,,,,sun,,0.1";
+    plant.rig.put("devices.csv", &devices);
+    plant.sun = (-1..30).map(|it| (it, 0.4)).collect();
     plant.forecast(-1);
     plant
 }
 
-/// In each period that has outputs: the sun's P, and the batteries' sizes of P.
+/// In each period that has outputs: the sun's P, and how far the others are off their plans.
 fn told(plant: &Plant) -> Vec<[f64; 2]> {
-    let [farm, a, b] = ["farm", "a", "b"].map(|id| plant.rig.told("devices.csv", id));
+    let [farm, engine, a, b] =
+        ["farm", "engine", "a", "b"].map(|id| plant.rig.told("devices.csv", id));
     let rounded = |it: f64| (it * 100.0).round() / 100.0;
     (0..farm.len())
-        .map(|it| [farm[it], a[it].abs() + b[it].abs()].map(rounded))
+        .map(|it| {
+            [
+                farm[it],
+                (engine[it] - 0.4).abs() + a[it].abs() + b[it].abs(),
+            ]
+            .map(rounded)
+        })
         .collect()
 }
 
@@ -28,14 +38,14 @@ async fn under_a_summary_and_after_new_input() {
         assert_eq!(plant.receive(schedule).await, Verdict::Passed);
         assert_eq!(
             told(&plant),
-            [[0.8, 0.0], [0.8, 0.0], [0.8, 0.3], [0.8, 0.0]]
+            [[0.4, 0.0], [0.4, 0.0], [0.4, 0.3], [0.4, 0.0]]
         );
         plant.load.insert(0, 1.1);
         plant.forecast(-1);
         plant.rig.guard();
         assert_eq!(
             told(&plant),
-            [[0.8, 0.1], [0.8, 0.0], [0.8, 0.3], [0.8, 0.0]]
+            [[0.4, 0.1], [0.4, 0.0], [0.4, 0.3], [0.4, 0.0]]
         );
     }
 }
@@ -43,8 +53,8 @@ async fn under_a_summary_and_after_new_input() {
 #[tokio::test]
 async fn on_a_fallback() {
     let mut plant = sunny([0.05, 0.1]);
-    plant.pass_fallback(0.2).await;
-    assert_eq!(told(&plant), [[0.8, 0.0]]);
+    plant.pass_fallback(0.5).await;
+    assert_eq!(told(&plant), [[0.4, 0.3]]);
 }
 
 #[tokio::test]
@@ -66,14 +76,14 @@ async fn a_large_areas_later_periods_are_made_cheap_after_its_result() {
     plant.rig.hold_up_searches();
     assert_eq!(plant.receive(schedule).await, Verdict::Passed);
     let (rough, now) = (told(&plant), plant.rig.read("state/outputs/now.csv"));
-    assert!(rough.len() == 4 && rough[0] == [0.8, 0.0], "{rough:?}");
+    assert!(rough.len() == 4 && rough[0] == [0.4, 0.0], "{rough:?}");
     assert_eq!(plant.rig.status().followed, None);
     let searches = plant.rig.held_up_searches();
     assert!(matches!(&searches[..], [Job::Search(_, Urgency::Outlook, it)] if it.rough.is_some()));
     plant.rig.finish(searches);
     assert_eq!(
         (told(&plant), plant.rig.read("state/outputs/now.csv")),
-        (vec![[0.8, 0.0]; 4], now)
+        (vec![[0.4, 0.0]; 4], now)
     );
     assert_eq!(plant.rig.status().followed, Some(1));
 }

@@ -33,7 +33,13 @@ fn a_forecast_of_zeros_raises_an_alarm_until_it_is_mended() {
         text.contains("read 1.000 MW") && text.contains("make 0.000 MW"),
         "{text}"
     );
-    assert_eq!(plant.rig.status().trouble(), Some(text.clone()));
+    let mut status = plant.rig.status();
+    status.files = Some(Digest::of(&[]));
+    // It fails its health, but another copy would be no better.
+    assert_eq!(
+        (status.trouble(), status.own_trouble()),
+        (Some(text.clone()), None)
+    );
     // Another reading costs the registry no write.
     assert_eq!(meter(&mut plant, 1.01), Some(text));
     assert_eq!(forecast(&mut plant, 1.0), None);

@@ -237,11 +237,13 @@ fn work_at_leisure_gives_its_core_to_a_summary_at_its_next_pause() {
     let rig = Rig::new();
     let mut solver = Solver::new(&rig.station.config, true);
     solver.board = Board::in_folder(&rig.folder, 1).patient();
-    let (mut summary, looks) = (solver.board.claim(Duration::ZERO), AtomicUsize::new(0));
+    let (board, looks) = (solver.board, AtomicUsize::new(0));
     // It is wanted for one more look at the board once the summary has come.
     let is_wanted = || looks.fetch_add(1, Relaxed) < 2;
     let mut paused = None;
     let done = solver.at_leisure(&is_wanted, |pause| {
+        std::thread::sleep(Duration::from_millis(1));
+        let mut summary = board.claim(Duration::ZERO);
         assert!(summary.renew(Urgency::Refinement));
         std::thread::sleep(Duration::from_millis(20));
         paused = Some(pause());
