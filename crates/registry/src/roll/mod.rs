@@ -119,7 +119,13 @@ impl Roll {
             sleep_until(began + if listened { ROUND } else { ROUND / 10 }).await;
             if listened && leads() && self.node.is_in_touch() {
                 let mut register = lock(&self.register);
-                let ledger = &self.node.machine.applied().state.ledger;
+                let applied = self.node.machine.applied();
+                // Until then its ledger may be an old one, which the inherited count doesn't match.
+                let term = applied.last_log_id().map(|it| it.leader_id.term);
+                if term != Some(self.node.log.ballot().term) {
+                    continue;
+                }
+                let ledger = &applied.state.ledger;
                 let found = register.advance(began.elapsed().min(LONGEST_ROUND), ledger);
                 if !found.is_empty() {
                     return found;

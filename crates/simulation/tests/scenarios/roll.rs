@@ -5,10 +5,13 @@ use std::time::Duration;
 use flexgate_simulation::{Loss, World};
 use ledger::{AreaStatus, Claim, EventKind};
 use protocol::{Role, Span};
+use rayon::prelude::*;
 use summary::FallbackReason::Silent;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use crate::damage::remove_replica;
+use crate::members::add_replica;
 use crate::{LONG, REPLICAS, assert_clean, restart, world};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -245,4 +248,82 @@ fn a_returning_replica_revives_no_dead_area() {
             "{seed}"
         );
     }
+}
+
+/// Each break costs the count a few seconds. None may start it again.
+#[test]
+fn replacements_around_an_outage_hide_no_dead_area() {
+    const OUTAGE: Duration = Duration::from_secs(24);
+    let late = (0..24).into_par_iter().filter_map(|seed| {
+        let mut world = world(200 + seed, 3);
+        world.run_for(3 * SECOND);
+        world.kill("a4", Loss::Process);
+        let (died, mut members) = (world.now(), vec![1, 2, 3]);
+        let name = |id: u64| REPLICAS[id as usize - 1];
+        for step in 0..3 {
+            world.run_for(8 * SECOND);
+            if step == seed % 3 {
+                (members.iter()).for_each(|id| world.kill(name(*id), Loss::Unsynced));
+                world.run_for(OUTAGE);
+                (members.iter()).for_each(|id| world.start(name(*id)));
+                continue;
+            }
+            let leader = world.run_until(LONG, |it| it.leader()).unwrap();
+            let is_leader = seed / 3 % 2 == 0;
+            let place = members
+                .iter()
+                .position(|id| (name(*id) == leader) == is_leader);
+            let old = members.remove(place.unwrap());
+            match seed / 6 % 4 {
+                0 => {
+                    restart(&mut world, &[name(old)], Loss::Wipe);
+                    assert!(crate::serves_within(&mut world, name(old), 2 * LONG));
+                    members.push(old);
+                }
+                way => {
+                    let new = members.iter().max().unwrap().max(&old) + 1;
+                    match way {
+                        1 => world.kill(name(old), Loss::Wipe),
+                        2 => world.set_cut(name(old), true),
+                        _ => {}
+                    }
+                    add_replica(&mut world, new).unwrap();
+                    remove_replica(&mut world, old).unwrap();
+                    world.kill(name(old), Loss::Wipe);
+                    members.push(new);
+                }
+            }
+        }
+        while status(&mut world, "a4").silent_since.is_none() && world.now() - died < 200 * SECOND {
+            world.run_for(SECOND);
+        }
+        let took = world.now() - died - OUTAGE;
+        assert_eq!(status(&mut world, "a3").silent_since, None);
+        (took > 75 * SECOND).then_some((seed, took))
+    });
+    assert_eq!(late.collect::<Vec<_>>(), []);
+}
+
+/// A new leader applies its log only once an entry of its own is saved.
+#[test]
+fn a_leader_that_has_yet_to_apply_its_log_keeps_the_count() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let mut world = world(230 + seed, 3);
+        world.kill("a4", Loss::Process);
+        world.run_for(45 * SECOND);
+        restart(&mut world, &REPLICAS[..3], Loss::Unsynced);
+        let set_latency = |world: &World, latency| {
+            (REPLICAS[..3].iter()).for_each(|it| world.disk(it).set_max_latency(latency));
+        };
+        set_latency(&world, SECOND * (3 + seed as u32 / 8));
+        world.run_until(16 * LONG, |it| it.leader()).unwrap();
+        world.run_for(8 * SECOND);
+        set_latency(&world, Duration::ZERO);
+        world.run_for(25 * SECOND);
+        assert_eq!(
+            status(&mut world, "a4").basis.reason(),
+            Some(Silent),
+            "{seed}"
+        );
+    });
 }
