@@ -30,40 +30,25 @@ Rows that no cycle covers yet could have waited in the ledger, but a day with no
 ## Which row stands
 
 At first, whatever the active copy sent last. That took the order of sending for the order of delivery, so an old disk or a successor undid corrections.
-Now a row carries when its file was delivered, by the registry's clock as the area knows it. Sending is then harmless to repeat, and a standby can correct too.
+
+Release 0.5.0 gave each row the time when its file was delivered, by the registry's clock as the area knew it. We guessed that clocks are seldom wrong just when a correction comes. But a copy that is cut off or has just
+started is the one that misses corrections. So rows were saved undated, and dated back from the replicas' next answer. Rows whose sending nobody saw, from a gateway's backlog, an abandoned `PUT` or a restored folder, each needed a guess of their own.
+Three cases still had no evidence to go by: [a reboot](bugs/reboot-undoes-meter-correction.md), [a step back](bugs/step-back-undoes-meter-correction.md) and [one fast replica](bugs/one-fast-replica-undoes-correction.md).
+
+**Now a row carries its document's revision,** and the dating is deleted. Only the sender knows which of its files is the newer.
 
 | other option | why not |
 | --- | --- |
 | A counter in each copy | It goes back with the disk, and two copies' can't be compared |
 | Each correction names the figure that it replaces | A copy that missed the wrong row can't correct it |
-
-One copy's corrections are ordered whatever its clock does. The fallback follows the row that stands.
-
-## When a row came
-
-At first it was dated once, by whatever the area then took for the time. We guessed that clocks are seldom wrong just when a correction comes. But a copy that is cut off or has just started is the one that misses corrections.
-
-| option | why, or why not |
-| --- | --- |
-| Never believe a jump until it is confirmed | A paused machine's jump is real, and its corrections would lose |
 | Send each row's age, and let the ledger date it | A call that is held up makes its rows newer |
-| Save it undated, and date it back from the replicas' next answer | Built. It can't be sent before then anyway |
+| The registry tells areas a time that only rises | It mends a step back, but not a reboot during a cut |
 
-Two cases have no evidence to go by. Undated rows from before a reboot are dated by the machine's clock, and no later than the boot, which [may be wrong](bugs/reboot-undoes-meter-correction.md). And if most replicas' clocks go back, deliveries to different copies within that step [may be misordered](bugs/step-back-undoes-meter-correction.md).
+A gateway has no documents, so its sample ranks by its own date, below every revision. Rows from 0.5.0 keep their times, in the same class. Revision 0 is no sender's number, and its file may be of any age, so it only fills gaps.
 
-## Rows whose sending nobody saw
+An area numbers a plain file itself. With a wiped disk it would number a correction below the row that it corrects, and answer 200. So its view has the highest revision that the registry has had.
 
-We took a row's arrival for its sending. Testers showed three ways in which an old row arrives late, and so undoes a correction: a second gateway's backlog, a `PUT` that
-waited out a pause, and a restored folder. Each now counts as sent at the earliest time that it can have been, which its own dates give.
-
-| other option | why not |
-| --- | --- |
-| Date every `PUT` that follows a pause from the pause's start | A correction that got 200 could lose to the row that it corrects |
-| Drop an abandoned `PUT` | A lone area that was paused would lose those readings |
-| Date every file that is found at a start by its last row | A corrected file with the same dates, put there during a restart, would lose |
-| Tell samples by the fractions in their dates | Other feeds have those too |
-
-A restore that is copied over a running area's folder is a delivery like any other. So is a restored file once its feed appends to it, with all its rows.
+A clock is still needed to say that a row is in the future. Such a row is marked void, and not removed, or reading its document again at the next start would bring it back.
 
 ## Rows that a file repeats
 
@@ -73,13 +58,26 @@ A feed may send a growing file every 10 s, and an operator may repeat a row to o
 | --- | --- |
 | Send every repeat | A day's growing file makes 37 million rows |
 | The registry tells areas which dates were corrected | It can't compare closed periods' rows, so two copies would answer each other for ever |
-| Send repeats only after the copies were out of touch | Built. In step, each is shipped the other's files, so a repeat is already news at one of them |
+| Skip every repeat | A model of two copies loses a correction in it: one copy sends 1.1, the other 1.9, and the first repeats 1.1 |
+| Hold back the newest document's repeats until they could matter | Built |
 
-That alone lost a repeat if the other copy died before it had sent it. So a repeated row is also sent once it leaves the file.
-A start counts as out of touch, since the disk may be old. An allowance of a row a second bounds the cost while a standby stays down.
+A held repeat is sent, with its new revision, in four cases:
 
-The waiting repeats were at first only in memory, and [died with both copies](bugs/repeated-row-dies-with-restart.md). All have the last delivery's time, so one file holds them, where marking each row would rewrite every hour of a growing file.
-A start keeps them back for at least 15 s, or until the next delivery. Otherwise a day's growing file would go twice, which is 72% of a cycle's writes.
+1. The next document no longer has it. So a sliding file costs each row twice at most.
+2. A late document has another figure in its period, which the other copy may have sent.
+3. Its document leaves out a row beside it, such as a sample or a wild figure, which it may then replace.
+4. The registry may have had a revision that this copy never saw: before its start, or while the copies were out of touch. An allowance of a row a second bounds the cost while a standby stays down.
+
+The fourth was at first a flag, which the next sending cleared. But an old disk's repeats can clear it before the feed's next file comes. It is now the highest revision that is in doubt, and a repeat is due while its row was last sent below that.
+
+A seeded test sends overlapping files through two copies, in any order and with power cuts. It compares the statement with one from a ledger that got every row of every file.
+
+Held repeats have one file, where marking each row would rewrite every hour of a growing file.
+
+## The pace
+
+The pause between calls used to triple after each, whatever its size. So [one-row corrections waited 40 s](bugs/corrections-wait-ever-longer.md), while a declaration took 2,400 rows along with no limit at all.
+Both now draw on one budget of 24,000 rows a cycle, and only a failure lengthens the pause. By our count of its bytes a row takes 0.09 of the 4,000 writes that an area has in a cycle.
 
 ## The standby
 

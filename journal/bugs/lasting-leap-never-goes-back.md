@@ -1,15 +1,15 @@
 # lasting-leap-never-goes-back
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model tester, on `bf7c8391`.
 - **How it showed:** Clocks were an hour ahead for 70 minutes. Once they were right, the next gate was 79 minutes off, with no alarm, and areas ran periods again that they had already run.
 - **Cause:** The periods that were passed over had truly passed, and those of the present had been published.
-- **Fix:** Only an alarm. The attempt below was withdrawn.
-- **Cost:** No new schedule for as long as the leap was. True readings also mix with the leap's, so what was delivered during it goes largely unpaid.
-- **Test:** `tests/bugs/cluster/lasting-leap-never-goes-back.py`, an expected failure.
+- **Fix:** No process can tell this from clocks that are now wrong, so the alarm asks an administrator, who answers with `admin confirm-leap`. The periods that were scheduled too early then count as passed over, and the scheduler goes back as it does after a short leap. It still waits while most meters are ahead.
+- **Cost:** No new schedule until the administrator answers. True readings still mix with the leap's, so what was delivered during it goes largely unpaid.
+- **Test:** `tests/bugs/cluster/lasting-leap-never-goes-back.py`, and `only_an_administrators_word_opens_scheduled_periods_again` in `crates/ledger`.
 
-## The attempt
+## Going back unasked
 
 A trial build let `Redate` go back over published periods after a scheduler's skip. One battery followed four periods during an hour's leap, and the statement paid 4.00 for each. The clocks were then put right, and those periods came again.
 

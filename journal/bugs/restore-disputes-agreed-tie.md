@@ -1,10 +1,10 @@
 # restore-disputes-agreed-tie
 
-State: open. Rank 3.
+State: fixed. Rank 3.
 
 - **Found by:** a model tester.
 - **How it showed:** A restore lost a switch that one neighbour had reported, and the switch back from the other. The second started first. The tie was disputed, and neither had a summary.
 - **Cause:** Areas repeat their last switches in the order in which they start. A report that changes the feeder, but is dated before the last switch, disputes the tie.
-- **Fix:** Not tried. The registry could order repeated switches by their dates. But the order in which they first came is lost, so a slow clock would then give the wrong feeder with no alarm.
-- **Cost:** None.
-- **Test:** `tests/bugs/saved/restore-disputes-agreed-tie.py`, an expected failure.
+- **Fix:** Dates alone won't do, since a slow clock would then give the wrong feeder with no alarm. But each area keeps when its document first came, and now says so. After a restore, a report that is earlier both by its date and by its arrival is filed as a past switch. The lost log had them in that order too.
+- **Cost:** None. A switch that a gateway's point showed has no document, and so can still dispute the tie, with an alarm.
+- **Test:** `tests/bugs/saved/restore-disputes-agreed-tie.py`, and the transcript `repeated_switches` in `crates/ledger`.

@@ -437,7 +437,7 @@ fn a_restart_sends_a_growing_file_again_only_once() {
         world.deliver(0, &rows[..count]);
         world.send(0);
     }
-    assert_eq!(world.sent, 361 + 298);
+    assert_eq!(world.sent, 361 + 299);
     world.assert_integral(&rows, "a growing file and a restart");
 }
 

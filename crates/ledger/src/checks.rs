@@ -51,11 +51,14 @@ impl Command {
                 check_metering(it.earlier.len(), it.drift_mva).and(declare.fallback.check())
             }
             Self::DeclareV5(declare, _) | Self::DeclareV4(declare) => declare.fallback.check(),
+            Self::ConfirmLeap(order) => check_text(&order.note),
             Self::Withdraw(withdraw) => check_text(&withdraw.cause),
             Self::Report(report) | Self::ReportV4(report) => {
                 check_text(&report.verification.detail)
             }
-            Self::Switch(_, switch) | Self::SwitchV4(_, switch) => {
+            Self::Switch(_, switch)
+            | Self::SwitchV4(_, switch)
+            | Self::SwitchThatCame(_, switch, _) => {
                 check_name(&switch.tie).and(check_name(&switch.feeder))
             }
             Self::Submit(submit, _) | Self::SubmitV5(submit, _) | Self::SubmitV4(submit) => {

@@ -114,6 +114,9 @@ pub enum Command {
     NoteInputs(crate::NoteInputs),
     /// With the gate's delay, as its sender saw it.
     Close(Close, u32),
+    ConfirmLeap(crate::ConfirmLeap),
+    /// A neighbour's [`Self::Switch`], with when it first had that news.
+    SwitchThatCame(String, Switch, Timestamp),
 }
 
 /// Opens cycle 1.

@@ -26,6 +26,7 @@ mod published;
 mod record;
 mod redate;
 mod renewal;
+mod repeats;
 mod revision;
 mod revocation;
 mod snapshot;
@@ -36,7 +37,7 @@ mod ties;
 mod unconfirmed;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +58,7 @@ pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use presence::{Attendance, Claim, NoteInputs, Presence, Pulse};
 pub use published::Published;
 pub use record::{Event, EventKind, Record, Shelf};
-pub use redate::{Opening, Redate};
+pub use redate::{ConfirmLeap, Opening, Redate};
 pub use renewal::Renewed;
 pub use revision::{BadRevision, Revision};
 pub use revocation::{
@@ -121,6 +122,10 @@ pub struct Ledger {
     unconfirmed_ties: BTreeMap<String, unconfirmed::Unconfirmed>,
     /// By area, the highest among its present operator's meter rows.
     meter_revisions: BTreeMap<String, Revision>,
+    /// The cycles in which the clocks were put right, by an administrator's word.
+    confirmed_leaps: BTreeSet<u64>,
+    /// By unconfirmed tie, the last switch that a neighbour has repeated.
+    repeated_switches: BTreeMap<String, repeats::Repeated>,
 }
 
 impl Ledger {
@@ -181,6 +186,10 @@ impl Ledger {
             }
             Command::Reject(stamp, cause) => self.reject(stamp, cause, step),
             Command::Switch(by, switch) => self.switch(by, switch, step),
+            Command::SwitchThatCame(area, switch, came) => {
+                self.switch_that_came(area, switch, came, step)
+            }
+            Command::ConfirmLeap(order) => self.confirm_leap(order, step),
             Command::DoubtTies => self.doubt_ties(step),
             Command::NoteInputs(note) => {
                 let last = self.noted_inputs.get(&note.stamp.area);

@@ -2,6 +2,7 @@
 //!
 //! A cycle's start never changes. The open cycle ends with no periods, and the next starts earlier.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use jiff::{SignedDuration, Timestamp};
@@ -27,6 +28,15 @@ pub struct Redate {
     pub cause: String,
 }
 
+/// An administrator's word that the clocks, which went back during this cycle, had been ahead.
+///
+/// To every process, that looks the same as clocks that were right and are now behind.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ConfirmLeap {
+    pub cycle: u64,
+    pub note: String,
+}
+
 /// A cycle's number and its start.
 pub type Opening = (u64, Timestamp);
 
@@ -36,6 +46,15 @@ pub(crate) struct Calendar {
     gaps: Vec<Range<Timestamp>>,
     /// Each cycle that was given up, and the next one's start.
     turns: Vec<(Opening, Timestamp)>,
+}
+
+impl Calendar {
+    fn close_gaps_from(&mut self, start: Timestamp) {
+        self.gaps
+            .iter_mut()
+            .for_each(|it| it.end = it.end.min(start));
+        self.gaps.retain(|it| !it.is_empty());
+    }
 }
 
 impl Ledger {
@@ -76,6 +95,43 @@ impl Ledger {
         Ok(reply)
     }
 
+    pub fn confirmed_leaps(&self) -> &BTreeSet<u64> {
+        &self.confirmed_leaps
+    }
+
+    /// The periods that were scheduled too early then count as passed over, so a scheduler goes back to them.
+    pub(crate) fn confirm_leap(&mut self, order: ConfirmLeap, step: &mut Step) -> Outcome {
+        let number = order.cycle;
+        if self.confirmed_leaps.contains(&number) {
+            return Ok(Reply::Repeat);
+        }
+        if !(self.calendar.turns.iter()).any(|(given_up, _)| given_up.0 == number) {
+            let Some(cycle) = self
+                .present(number)
+                .ok()
+                .filter(|it| it.opened_at > step.at)
+            else {
+                let cause = format_args!(
+                    "cycle {number} is neither open with the clocks behind its opening, nor one that the exchange went back from"
+                );
+                return Err(Rule::Cycle.refuse(cause));
+            };
+            let ahead = cycle.start.duration_since(step.at).as_secs() / PERIOD.as_secs();
+            let gap = cycle.start - PERIOD * ahead.max(0) as i32..cycle.start;
+            self.calendar.close_gaps_from(gap.start);
+            self.calendar
+                .gaps
+                .extend(Some(gap).filter(|it| !it.is_empty()));
+        }
+        self.confirmed_leaps.insert(number);
+        let detail = format!(
+            "the clocks were ahead until cycle {number}, and are right now: {}",
+            order.note
+        );
+        step.announce(EventKind::Upkeep, detail);
+        Ok(Reply::Done)
+    }
+
     /// When the next cycle would start, or `None` for a repeat.
     pub fn check_redate(
         &self,
@@ -107,7 +163,16 @@ impl Ledger {
             .map(|it| it.start.max(order.start))
             .filter(|it| is_near(*it))
         else {
-            let cause = format_args!("no scheduler passed over the period of {}", order.start);
+            let advice = match cycle.opened_at > now {
+                true => {
+                    ". If the clocks are wrong now, put them right. If they were ahead before, run `flexgate admin confirm-leap`"
+                }
+                false => "",
+            };
+            let cause = format_args!(
+                "no scheduler passed over the period of {}{advice}",
+                order.start
+            );
             return Err(Rule::Cycle.refuse(cause));
         };
         require!(start > now, Cycle, "the period of {start} has begun");
@@ -150,10 +215,10 @@ impl Ledger {
         self.book(&frozen, &[], next.min(frozen.cycle.start), step);
         self.accounts.reopen_from(next);
         self.meters.reopen_from(next);
-        let Calendar { gaps, turns } = &mut self.calendar;
-        turns.push(((order.cycle, frozen.cycle.start), next));
-        gaps.iter_mut().for_each(|it| it.end = it.end.min(next));
-        gaps.retain(|it| !it.is_empty());
+        self.calendar
+            .turns
+            .push(((order.cycle, frozen.cycle.start), next));
+        self.calendar.close_gaps_from(next);
         self.end(frozen.cycle, None, next, step)
     }
 }

@@ -240,6 +240,14 @@ impl Tie {
         }
     }
 
+    /// Files a report that is known to be of an earlier switch than the last.
+    pub(crate) fn file_as_past(&mut self, area: &str, report: Sighting) {
+        let (place, _) = self.place(report.at);
+        self.spells
+            .insert(place, Spell::reported(area, &report, report.at));
+        self.reports.insert(area.to_owned(), report);
+    }
+
     /// Where a spell that begins `at` belongs, and those on either side, unless it would be the last.
     fn place(&self, at: Timestamp) -> (usize, &[Spell]) {
         let place = self.spells.iter().rposition(|it| it.since <= Some(at));

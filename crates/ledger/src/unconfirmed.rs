@@ -58,6 +58,12 @@ impl Ledger {
         Ok(Reply::Done)
     }
 
+    /// Whether the log may have lost a report that an area, which has yet to confirm the tie, had by then.
+    pub(crate) fn may_have_lost_report(&self, id: &str, area: &str, came: Timestamp) -> bool {
+        (self.unconfirmed_ties.get(id))
+            .is_some_and(|it| came < it.since && it.awaited.contains(area))
+    }
+
     /// It does nothing unless the log may have gone back lately.
     pub(crate) fn doubt_tie(&mut self, id: &str, now: Timestamp) {
         let (doubts, tie) = (&mut self.unconfirmed_ties, &self.ties[id]);

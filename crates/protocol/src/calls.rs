@@ -89,7 +89,9 @@ calls! {
     Publish(Offer) -> Done;
     Skip(Skip) -> Done;
     Redate(Redate) -> Done;
+    ConfirmLeap(ledger::ConfirmLeap) -> Done;
     Ping(Ping) -> Health;
+    ListReleases(ListReleases) -> Releases;
     ListRevocations(ListRevocations) -> Revocations;
     Renew(Renew) -> Certified;
     Watch(Watch) -> AreaView;
@@ -150,6 +152,9 @@ plain! {
     FileChange { content: Option<Bytes>, revision: Option<ledger::Revision>, dated: Timestamp }
     ReadInputs { version: Option<u64>, after: u64, wait_ms: u32 }
     Ping {}
+    ListReleases {}
+    Releases { callers: Vec<Running> }
+    Running { identity: String, release: String }
     ListRevocations {}
     Revocations { notices: Vec<String>, health: Option<Health> }
     Renew { request: String }
@@ -223,6 +228,8 @@ pub struct Health {
     pub store_alarms: Vec<String>,
     /// The identity of the cluster that it has entered, or empty.
     pub cluster: String,
+    /// Empty from 0.5.0 or earlier.
+    pub release: String,
 }
 
 impl Span {

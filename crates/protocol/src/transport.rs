@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use jiff::Timestamp;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{Caller, Error, Expected};
+use crate::{Caller, Error, Expected, Release};
 
 /// A reply, and whose it is if a certificate has shown that.
 pub type Answer = (Bytes, Option<Arc<Caller>>);
@@ -83,6 +83,16 @@ pub trait Handler: Send + Sync + 'static {
 
     /// Turns away a caller that means another cluster, or has seen later members.
     fn check(&self, _expected: &Expected) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// Turns away a release that it can't serve.
+    fn check_release(
+        &self,
+        _caller: &Caller,
+        _method: &str,
+        _release: Release,
+    ) -> Result<(), Error> {
         Ok(())
     }
 

@@ -240,12 +240,12 @@ structs! {
     Withdraw = WithdrawRequest { stamp, uncertified, cause }
     SetAlarms = SetAlarmsRequest { stamp, alarms }
     Submission = Submission { version, cycle, ties, terms, payload }
-    Switch = SwitchRequest { tie, feeder, at, revision, token }
     DeliverInputs = DeliverInputsRequest { previous, changes }
     FileChange = FileChange { content, revision, dated }
     Delay = DelayRequest { cycle, seconds, cause }
     Skip = SkipRequest { cycle, advance, cause }
     Redate = RedateRequest { cycle, start, cause }
+    ConfirmLeap = ConfirmLeapRequest { cycle, note }
     Begin = BeginRequest { start, settings }
     Revoke = RevokeRequest { serial, expires, note, notice }
 
@@ -253,8 +253,12 @@ structs! {
     Health = Health {
         id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
         schedulers, now, certificates_ending, payloads_lost, voters, stamps_ahead_s,
-        time_is_doubtful, era, members_since, scheduler_alarms, horizon, store_alarms, cluster
+        time_is_doubtful, era, members_since, scheduler_alarms, horizon, store_alarms, cluster,
+        release
     }
+    ListReleases = ListReleasesRequest {}
+    Releases = Releases { callers }
+    Running = Running { identity, release }
     Revocations = Revocations { notices, health }
     Renew = RenewRequest { request }
     Certified = Certified { certificates }
@@ -314,6 +318,7 @@ extended! {
     Upload = SubmitRequest { stamp, submission } + base: Option<Digest>;
     Declare = DeclareRequest { stamp, ties_revision, fallback }
         + whole, metering: (bool, Option<Metering>);
+    Switch = SwitchRequest { tie, feeder, at, revision, token } + came: Option<Timestamp>;
     Offer = PublishRequest { refreezes, payload, inputs } + deadline: Option<Timestamp>;
     Enrol = EnrolRequest { area, operator, terms, fallback } + seen: Option<u64>;
     SetStanding = SetStandingRequest { area, standing, note } + seen: Option<u64>;

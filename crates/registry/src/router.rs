@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use jiff::Timestamp;
-use protocol::{Admission, Caller, Error, Expected, Handler, Role};
+use protocol::{Admission, Caller, Error, Expected, Handler, Release, Role};
 
 use crate::Replica;
 use crate::belonging::Introduce;
@@ -45,6 +45,13 @@ impl<Clients: Handler> Handler for Front<Clients> {
         }
         let has_caught_up = || own.revoked.is_settled() && own.node.is_serving();
         expected.check_members(own.vitals.membership(), has_caught_up)
+    }
+
+    fn check_release(&self, caller: &Caller, method: &str, release: Release) -> Result<(), Error> {
+        match method.starts_with(PREFIX) {
+            true => Ok(()),
+            false => self.clients.check_release(caller, method, release),
+        }
     }
 
     fn admit(&self, caller: &Caller, method: &str) -> Result<Admission, Error> {

@@ -1,6 +1,7 @@
 """R1 and R7: however many clocks jump, and for however long, the harm ends with the fault, or an alarm says why not.
 
-Every clock is an hour ahead for 70 minutes, and is then put right. With --control it is put right after 10.
+Every clock is an hour ahead for 70 minutes, and is then put right. The alarm asks an administrator, who confirms the leap.
+With --control it is put right after 10, and nobody is asked.
 """
 
 import time
@@ -31,6 +32,9 @@ def check():
     jump(-3600)
     ahead = lambda: (x.at(x.open_period()) - x.now()) / 60
     alarms = lambda: [*x.ping(x.leader()).scheduler_alarms, *x.findings()]
+    if not CONTROL:
+        x.expect("the question", lambda: x.read() or any("confirm-leap" in it for it in alarms()))
+        x.flexgate("admin", "confirm-leap", x.cycle().number, "--note", "a bad time server")
     holds = until(lambda: x.read() or ahead() < 45, 40)
     return bool(holds), (
         f"with every clock right, the open cycle starts in {ahead():.0f} minutes, the area's outputs for now"

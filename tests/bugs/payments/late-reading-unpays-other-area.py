@@ -3,6 +3,7 @@
 The script makes a scheduler's `Skip` and `Redate` itself, as when clocks fall behind for a while after an outage.
 So a period that was scheduled, passed and read is skipped again. Then another area's late readings come for it.
 In `--control` they don't. With `--own` a late reading comes from the paid area itself.
+With `--leap` an administrator says that the clocks had been ahead, so the skip stands. In `--control` nobody does.
 """
 
 import sys
@@ -49,6 +50,12 @@ def check():
     clock.call("Redate", back)
     skip(8)
     request = calls.ReadStatementRequest(since=iso(start), until=iso(start + 1))
+    if "--leap" in sys.argv:
+        if not CONTROL:
+            x.flexgate("admin", "confirm-leap", cycle + 1, "--note", "a bad time server")
+        it = x.admin.call("ReadStatement", request).lines[0]
+        is_right = (it.cycle == cycle, it.payment > 0) == (CONTROL, CONTROL)
+        return is_right, f"cycle {it.cycle} stands, paid {it.payment}"
     if "--own" in sys.argv:
         if not CONTROL:
             read(x.hands[0], 0.3, [675])

@@ -40,6 +40,8 @@ struct Status<'a> {
     horizon: u64,
     store_alarms: Vec<String>,
     certificates_ending: BTreeMap<&'a String, &'a Timestamp>,
+    /// By release, the replicas that run it, and the identities that have lately called with it.
+    releases: BTreeMap<String, BTreeSet<String>>,
     /// Absent if the registry doesn't answer.
     exchange: Option<&'a Overview>,
 }
@@ -55,14 +57,18 @@ struct Replica<'a> {
 
 /// Exits non-zero if the registry doesn't answer, after showing what each replica says.
 pub fn run(args: Args) -> Result<()> {
-    let (survey, overview) = args.cluster.run(async |mut client| {
+    let (survey, releases, overview) = args.cluster.run(async |mut client| {
         let survey = client.survey(PING_LIMIT).await;
+        let releases = client.releases(&survey, PING_LIMIT).await;
         if survey.best().is_none() {
             client = client.giving_up_after(LAST_CHANCE);
         }
-        Ok((survey, client.overview().await))
+        Ok((survey, releases, client.overview().await))
     })?;
-    let status = Status::new(&survey, overview.as_ref().ok());
+    let status = Status {
+        releases,
+        ..Status::new(&survey, overview.as_ref().ok())
+    };
     let text = match args.json {
         true => serde_json::to_string_pretty(&status)? + "\n",
         false => status.to_string(),
@@ -89,6 +95,7 @@ impl<'a> Status<'a> {
             horizon: survey.best().map_or(0, |it| it.horizon),
             store_alarms: survey.store_alarms(),
             certificates_ending: survey.certificates_ending(),
+            releases: BTreeMap::new(),
             exchange,
         }
     }
@@ -134,6 +141,9 @@ impl Display for Status<'_> {
                 all.join(", ")
             )?,
         }
+        for (release, callers) in &self.releases {
+            writeln!(f, "Running {release}: {}", name_callers(callers))?;
+        }
         writeln!(f, "Replicas:")?;
         for replica in &self.replicas {
             let state = replica.health.map(|health| match replica.is_excluded {
@@ -155,6 +165,16 @@ impl Display for Status<'_> {
         }
         Ok(())
     }
+}
+
+/// A fleet's areas are only counted.
+fn name_callers(callers: &BTreeSet<String>) -> String {
+    let (mut areas, others): (Vec<_>, Vec<_>) =
+        (callers.iter().cloned()).partition(|it| it.starts_with("area:"));
+    if areas.len() > AREAS_LISTED {
+        areas = vec![format!("{} areas, which --json lists", areas.len())];
+    }
+    [others, areas].concat().join(", ")
 }
 
 fn describe(health: &Health) -> String {

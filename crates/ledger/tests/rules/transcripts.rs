@@ -43,6 +43,7 @@ transcripts! {
     narrowed_limits,
     removed_ties,
     lost_switches,
+    repeated_switches,
     a_long_lead,
     administered_ties,
     figures_after_the_gate,
@@ -324,16 +325,21 @@ impl Player {
                 stamp: stamp(area),
                 alarms: (topics.iter().map(|&it| (it.into(), it.into()))).collect(),
             }),
-            [verb @ ("switch" | "set-feeder"), tie, feeder] => Command::Switch(
-                (verb == "switch").then(|| words.get("from", feeder.into())),
-                Switch {
+            [verb @ ("switch" | "set-feeder"), tie, feeder] => {
+                let by = (verb == "switch").then(|| words.get("from", feeder.into()));
+                let switch = Switch {
                     tie: tie.into(),
                     feeder: feeder.into(),
                     at: words.time(),
                     revision: words.get("revision", self.ledger.tie(tie).unwrap().revision),
                     token: words.get("token", self.writes),
-                },
-            ),
+                };
+                let came = START + SignedDuration::from_mins(words.get("came", 0));
+                match (by, words.options.contains_key("came")) {
+                    (Some(area), true) => Command::SwitchThatCame(area, switch, came),
+                    (by, _) => Command::Switch(by, switch),
+                }
+            }
             ["report", area, verdict] => {
                 let verdicts = [Verdict::Passed, Verdict::Failed, Verdict::Unverifiable];
                 let verdict = verdicts.into_iter().find(|it| it.to_string() == verdict);

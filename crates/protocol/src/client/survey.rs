@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use jiff::Timestamp;
 
-use crate::calls::Ping;
+use crate::calls::{ListReleases, Ping};
 use crate::{Client, Error, Health};
 
 /// Each known replica's address, with its answer.
@@ -21,6 +21,29 @@ impl Client {
     pub async fn survey(&self, limit: Duration) -> Survey {
         let pings = self.addresses().into_iter().map(|at| self.ping(at, limit));
         Survey(join_all(pings).await)
+    }
+
+    /// By release, the replicas that run it, and the identities that have lately called any replica with it.
+    pub async fn releases(
+        &self,
+        survey: &Survey,
+        limit: Duration,
+    ) -> BTreeMap<String, BTreeSet<String>> {
+        let client = self.giving_up_after(limit);
+        let reached = survey.0.iter().filter(|it| it.1.is_ok());
+        let answers = join_all(reached.map(|it| client.call_at(&it.0, ListReleases {}))).await;
+        let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+        for health in survey.0.iter().filter_map(|it| it.1.as_ref().ok()) {
+            let release = Some(&*health.release).filter(|it| !it.is_empty());
+            let running = all.entry(release.unwrap_or("0.5.0 or earlier").into());
+            running
+                .or_default()
+                .insert(format!("replica {}", health.id));
+        }
+        for it in answers.into_iter().flatten().flat_map(|it| it.callers) {
+            all.entry(it.release).or_default().insert(it.identity);
+        }
+        all
     }
 
     /// A ping of each member, for a caller that may not need every answer.

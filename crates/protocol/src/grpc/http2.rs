@@ -10,13 +10,14 @@ use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::time::sleep;
 use tonic::body::Body;
+use tonic::metadata::MetadataValue;
 
 use super::dial::{Carrier, Stream};
 use super::socket::Gauge;
 use super::status::from_status;
 use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW};
 use crate::calls::MAX_MESSAGE_BYTES;
-use crate::{Error, Expected, Flow, Membership};
+use crate::{Error, Expected, Flow, Membership, RELEASE, Release};
 
 #[derive(Clone)]
 pub struct Http2 {
@@ -63,6 +64,7 @@ impl Carrier for Http2 {
         let origin = Uri::from_static("https://registry.flexgate");
         let path = PathAndQuery::from_static(method);
         let mut request = tonic::Request::new(request);
+        (request.metadata_mut()).insert(Release::HEADER, MetadataValue::from_static(RELEASE));
         if let Some(cluster) = seen
             .cluster
             .parse()

@@ -222,6 +222,7 @@ async fn answer(
     }
     let admission = admission?;
     handler.check(&expected_by(request.headers())?)?;
+    handler.check_release(caller, &method, crate::Release::of(request.headers()))?;
     let turn = OptionFuture::from(admission.turn).await.flatten();
     let arrived = Notify::new();
     let pass_turn_on = async {

@@ -11,7 +11,7 @@ fn roles(method: Method) -> &'static [Role] {
     use Method::*;
     use Role::*;
     match method {
-        Ping | ListRevocations => &Role::ALL,
+        Ping | ListRevocations | ListReleases => &Role::ALL,
         Start | Claim | Heartbeat | Declare | Withdraw | Submit | SetAlarms | NoteInputs
         | AddReadings | Report => &[Area],
         Renew => &[Area, Operator, Scheduler, Viewer],
@@ -26,7 +26,7 @@ fn roles(method: Method) -> &'static [Role] {
             &[Area, Operator, Scheduler, Admin, Viewer]
         }
         Form | Begin | Enrol | AddTie | RemoveTie | SetStanding | Revoke | RevokeAll
-        | AddReplica | RemoveReplica | ForceJoin => &[Admin],
+        | AddReplica | RemoveReplica | ForceJoin | ConfirmLeap => &[Admin],
     }
 }
 
@@ -43,6 +43,14 @@ pub fn allow(allowed: bool, why_not: impl FnOnce() -> String) -> Result<(), Erro
 }
 
 impl Visit<'_> {
+    /// Whether the caller may hear how another party's processes are.
+    pub fn may_know_of(self, party: &Identity) -> bool {
+        match party.role {
+            Role::Area => self.replica.peek(|it| self.may_read(it, &party.name)),
+            _ => self.reads_all() || *party == self.caller.identity,
+        }
+    }
+
     /// A linearizable read on the caller's behalf. It sees any revocation that was acknowledged.
     pub async fn read<T>(self, look: impl FnOnce(&Ledger) -> Result<T, Error>) -> Result<T, Error> {
         self.replica.catch_up().await?;

@@ -9,6 +9,7 @@ mod limits;
 mod lists;
 mod lobby;
 mod reads;
+mod releases;
 mod renewal;
 mod revocation;
 mod schedulers;
@@ -22,8 +23,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use ledger::Command;
-use protocol::calls::{Call, Message, Method};
-use protocol::{Admission, Caller, Credentials, Error, Handler, Role};
+use protocol::calls::{Call, ListReleases, Message, Method};
+use protocol::{Admission, Caller, Credentials, Error, Handler, Release, Role};
 
 use crate::{Missing, Replica, Unavailable};
 use limits::{Limits, Use};
@@ -36,6 +37,7 @@ pub struct Service {
     limits: Limits,
     lobby: Lobby,
     schedulers: Schedulers,
+    callers: releases::Callers,
     keys: Option<Credentials>,
 }
 
@@ -54,6 +56,7 @@ impl Service {
             limits: Limits::default(),
             lobby: Lobby::new(),
             schedulers: Schedulers::default(),
+            callers: releases::Callers::default(),
             keys: None,
         }
     }
@@ -66,6 +69,10 @@ impl Service {
 }
 
 impl Handler for Service {
+    fn check_release(&self, caller: &Caller, path: &str, release: Release) -> Result<(), Error> {
+        self.admit_release(&caller.identity, permitted(caller, path)?, release)
+    }
+
     fn admit(&self, caller: &Caller, path: &str) -> Result<Admission, Error> {
         let method = permitted(caller, path)?;
         let admission = self.limits.admit(&caller.identity, method)?;
@@ -135,6 +142,8 @@ impl<'a> Visit<'a> {
             Method::Publish => run(body, move |call| self.publish(call)),
             Method::Skip => run(body, move |call| self.skip(call)),
             Method::Redate => run(body, move |call| self.redate(call)),
+            Method::ConfirmLeap => run(body, move |call| self.commit(call, Command::ConfirmLeap)),
+            Method::ListReleases => run(body, move |_: ListReleases| self.list_releases()),
             Method::Ping => run(body, move |call| self.ping(call)),
             Method::ListRevocations => run(body, move |call| self.list_revocations(call)),
             Method::Renew => run(body, move |call| self.renew(call)),

@@ -41,10 +41,7 @@ impl Visit<'_> {
             Role::Area => Vec::from_iter(self.replica.vitals.endings.of(identity)),
             _ => self.replica.vitals.endings.list(),
         };
-        ending.retain(|(holder, _)| match holder.role {
-            Role::Area => self.replica.peek(|it| self.may_read(it, &holder.name)),
-            _ => self.reads_all() || holder == identity,
-        });
+        ending.retain(|(holder, _)| self.may_know_of(holder));
         let ending = ending.into_iter().map(|(who, end)| (who.to_string(), end));
         let now = (self.replica.clock.own)();
         let mut health = self.replica.health();

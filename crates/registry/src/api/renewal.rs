@@ -87,7 +87,11 @@ impl Visit<'_> {
         // These must work while there is no leader.
         if matches!(
             method,
-            Method::Ping | Method::ListRevocations | Method::Form | Method::ForceJoin
+            Method::Ping
+                | Method::ListRevocations
+                | Method::ListReleases
+                | Method::Form
+                | Method::ForceJoin
         ) {
             return Ok(());
         }

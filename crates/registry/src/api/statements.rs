@@ -34,12 +34,13 @@ impl Visit<'_> {
             let present = present.ok_or_else(unbegun)?;
             Ok::<_, Error>((
                 ledger.stretches(),
+                ledger.confirmed_leaps().clone(),
                 present,
                 ledger.area_ids().count(),
                 owner,
             ))
         });
-        let (stretches, present, areas, owner) = bounds?;
+        let (stretches, leaps, present, areas, owner) = bounds?;
         let first = stretches
             .iter()
             .fold(present.1, |first, it| first.min(it.start.1));
@@ -59,15 +60,18 @@ impl Visit<'_> {
             may_read && call.area.as_ref().is_none_or(|area| *area == it.area)
         };
         // Where the exchange has gone back, a period's last cycle stands. But if that only skips what
-        // was metered before, it was the clocks that went back which were wrong.
+        // was metered before, it was the clocks that went back which were wrong, unless an
+        // administrator has said otherwise.
         // Each area is judged alone, so that its line is the same whoever asks.
         let mut standing = BTreeMap::<_, Line>::new();
         let is_read = |line: &Line| line.metered.is_some();
         for stretch in stretches {
             let mut read_twice = Vec::new();
+            let follows_leap = leaps.contains(&(stretch.start.0 - 1));
             for later in self.lines_of(stretch, since..until, &is_shown).await? {
                 let key = (later.start, later.area.clone());
-                let skips_a_reading = |it: &&Line| later.setpoint.is_none() && is_read(it);
+                let skips_a_reading =
+                    |it: &&Line| !follows_leap && later.setpoint.is_none() && is_read(it);
                 match standing.get(&key).filter(skips_a_reading) {
                     Some(earlier) if is_read(&later) => read_twice.push([earlier.clone(), later]),
                     Some(_) => {}

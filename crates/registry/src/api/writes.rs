@@ -236,7 +236,10 @@ impl Visit<'_> {
         }
     }
 
-    pub async fn switch(self, switch: Switch) -> Result<Done, Error> {
+    pub async fn switch(
+        self,
+        With(switch, came): With<Switch, Option<jiff::Timestamp>>,
+    ) -> Result<Done, Error> {
         let identity = &self.caller.identity;
         if identity.role == Role::Admin {
             return self.commit(switch, |it| Command::Switch(None, it)).await;
@@ -248,7 +251,10 @@ impl Visit<'_> {
             })
         })
         .await?;
-        let switch = Command::Switch(Some(identity.name.clone()), switch);
+        let switch = match came {
+            Some(came) => Command::SwitchThatCame(identity.name.clone(), switch, came),
+            None => Command::Switch(Some(identity.name.clone()), switch),
+        };
         self.propose(switch, None).await.map(|_| Done {})
     }
 

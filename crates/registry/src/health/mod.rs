@@ -150,6 +150,7 @@ impl Vitals {
             members_since: since,
             cluster: (self.peers.cluster()).map_or_else(String::new, |it| it.to_string()),
             id: self.node.id,
+            release: protocol::RELEASE.into(),
             payloads_missing: shortfall.wanted + shortfall.lost,
             payloads_lost: shortfall.lost,
             horizon,

@@ -253,20 +253,18 @@ impl Book {
     }
 
     /// If this file has the meter's present reading, the rows that are still in the future were wrong.
+    /// One that only fills a gap can look like that to a slow clock, so it voids none that has yet to be sent.
     fn void_future(&mut self, file: &MeterRows) {
         let (Some(now), Some(&last)) = (self.now, file.keys().next_back()) else {
             return;
         };
         let reached = self.reached();
-        if (now - PERIOD..=reached).contains(&last)
-            && self.rows.range(last..=reached).next().is_none()
-        {
+        if (now - PERIOD..=reached).contains(&last) && !self.rows.contains_key(&last) {
+            let is_latest = self.rows.range(last..=reached).next().is_none();
+            let is_wrong =
+                |stage| matches!(stage, Stage::Sent(_)) || is_latest && stage != Stage::Void;
             let future = self.rows.range((Excluded(reached), Unbounded));
-            let future = Vec::from_iter(
-                future
-                    .filter(|it| it.1.stage != Stage::Void)
-                    .map(|it| *it.0),
-            );
+            let future = Vec::from_iter(future.filter(|it| is_wrong(it.1.stage)).map(|it| *it.0));
             for at in future {
                 self.release(at, Stage::Void);
                 self.set_stage(at, Stage::Void);

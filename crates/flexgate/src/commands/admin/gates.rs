@@ -2,7 +2,7 @@
 
 use anstream::println;
 use anyhow::Result;
-use ledger::{Delay, Skip};
+use ledger::{ConfirmLeap, Delay, Skip};
 
 use super::Order;
 use crate::commands::cluster::Cluster;
@@ -34,6 +34,14 @@ pub enum Command {
         /// How many periods later the next cycle starts
         #[arg(long, value_name = "PERIODS", default_value_t = 1)]
         advance: u32,
+        #[command(flatten)]
+        order: Order,
+    },
+    /// Say that the clocks, which have gone back, were ahead before and are right now. The periods that
+    /// were scheduled too early are scheduled again, and statements drop their first lines for good
+    ConfirmLeap {
+        /// The cycle that was open when the clocks went back, as `status` or the timeline shows it
+        cycle: u64,
         #[command(flatten)]
         order: Order,
     },
@@ -84,6 +92,15 @@ impl Command {
                 };
                 cluster.run(async |client| Ok(client.call(skip).await?))?;
                 println!("cycle {cycle} is skipped");
+            }
+            Self::ConfirmLeap {
+                cycle,
+                order: Order { note, cluster },
+            } => {
+                cluster.run(async |client| Ok(client.call(ConfirmLeap { cycle, note }).await?))?;
+                println!(
+                    "the clocks count as ahead until cycle {cycle}. If that is still open, a scheduler now goes back"
+                );
             }
         }
         Ok(())

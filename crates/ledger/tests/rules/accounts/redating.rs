@@ -66,3 +66,35 @@ fn the_first_start_can_be_changed_until_a_gate_has_closed() {
     story.skip(1);
     assert_eq!(story.redate(4, 8), Err(Rule::Cycle));
 }
+
+/// The clocks skipped four periods, ran through five more, and then went back to the first of those.
+#[test]
+fn only_an_administrators_word_opens_scheduled_periods_again() {
+    let mut story = Story::new();
+    let apply_at = |story: &mut Story, period: i32, command| {
+        let entry = Entry::new(START + PERIOD * period, command);
+        (story.ledger.apply(entry, &mut story.records)).map_err(|it| it.rule)
+    };
+    let confirm = |cycle| {
+        Command::ConfirmLeap(ConfirmLeap {
+            cycle,
+            note: String::new(),
+        })
+    };
+    let redate = Command::Redate(Redate {
+        cycle: 7,
+        start: START + PERIOD * 6,
+        cause: String::new(),
+    });
+    story.catch_up(5);
+    (0..4).for_each(|_| story.cycle(None, [1.0, 0.0], None));
+    let cycle = story.close();
+    apply_at(&mut story, 9, publish("last", cycle, 0, [("a", None)])).unwrap();
+    assert_eq!(apply_at(&mut story, 9, confirm(7)), Err(Rule::Cycle));
+    assert_eq!(apply_at(&mut story, 5, redate.clone()), Err(Rule::Cycle));
+    assert_eq!(apply_at(&mut story, 5, confirm(6)), Err(Rule::Cycle));
+    assert_eq!(apply_at(&mut story, 5, confirm(7)), Ok(Reply::Done));
+    assert_eq!(apply_at(&mut story, 5, redate), Ok(Reply::Done));
+    assert_eq!(story.ledger.cycle().unwrap().start, START + PERIOD * 6);
+    assert_eq!(apply_at(&mut story, 5, confirm(7)), Ok(Reply::Repeat));
+}
