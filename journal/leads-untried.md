@@ -9,9 +9,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | `referee rolling` is negative on two weak networks | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
-| | A dead area was found silent only after 108 s, amid replacements of replicas and about 24 s of outage | Seen once |
-| Payments | After a leap and a 15-hour outage of the schedulers, a period that was really skipped, and had no real readings, was still paid 2.51 from the leap | Seen twice |
-| | A run with a meter file of 30,000 rows timed out | Seen twice |
 | Gateway | A master's cut of up to 35 s goes unbooked if one connects again first. A wiped area forgets its master if the registry was restored from before that | Reading |
 | Restores | An area that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
 | Deliveries | With wrong clocks and `trial = true`, a load left two ties disputed | Seen once |

@@ -627,7 +627,9 @@ fn neither_a_sample_nor_revision_0_replaces_a_numbered_row() {
     world.send(0);
     for copy in [1, 0] {
         world.give(copy, 0, &[(900, 7.0), (1800, 7.0), (2700, 3.0)]);
-        (world.copies[copy].log).add_samples(&meter_rows(&[(900, 8.0), (1800, 2.0)]));
+        for mw in [5.0, 2.0] {
+            (world.copies[copy].log).add_samples(&meter_rows(&[(900, 8.0), (1800, mw)]));
+        }
         world.send(copy);
     }
     world.assert_integral(&[(900, 1.0), (1800, 2.0), (2700, 3.0)], "gaps");
@@ -661,4 +663,14 @@ fn a_correction_goes_before_a_long_files_repeats() {
     world.deliver(0, &[(7000, 2.0)]);
     let batch = world.copies[0].log.next_batch();
     assert_eq!(Vec::from_iter(batch.iter().map(|it| it.at)), [time(7000)]);
+}
+
+#[test]
+fn a_correction_goes_before_a_backlog() {
+    let mut world = World::new();
+    world.now = 30_000;
+    world.deliver(0, &Vec::from_iter((1..=30_000).map(|it| (it, 1.0))));
+    world.deliver(0, &[(15_000, 2.0)]);
+    let batch = world.copies[0].log.next_batch();
+    assert!(batch.iter().any(|it| it.exchange == [2.0, 0.0]));
 }

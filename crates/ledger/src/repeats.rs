@@ -7,8 +7,8 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::fallback::CLOCK_TOLERANCE;
 use crate::record::Step;
+use crate::ties::CLOCK_TOLERANCE;
 use crate::{Ledger, Outcome, Reply, Sighting, Switch, Tie};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,7 +25,9 @@ impl Repeated {
             !tie.disputed && tie.switched_at == self.at && tie.has_reported_last(&self.by);
         // A fast clock could make late news look new.
         let is_fast = self.at.duration_since(self.came) > CLOCK_TOLERANCE;
-        is_last && !is_fast && at < self.at && came < self.came
+        // An area may know only when a later file repeated it, so its date bounds its arrival too.
+        let came_first = came < self.came && came.duration_since(self.at) <= CLOCK_TOLERANCE;
+        is_last && !is_fast && at < self.at && came_first
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// How far ahead of the registry's clock a plant's may be, and still count as right.
-const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
+pub(crate) const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
 /// After this many cycles with no result, an area's last outputs ended before any reading that counts.
 const MOST_MISSED: u64 = 8;
 

@@ -11,6 +11,8 @@ PRICE = 20
 class Paid(Site):
     """The plan is 1 MW. The battery is cheaper than the generator, so setpoints are near 0.2 MW."""
 
+    TAKEN = (200,)
+
     def __init__(self, **options):
         text = self.settings_text = SETTINGS.replace("= 500", f"= {PRICE}")
         prepare = lambda it: it.deliver("area", "area.toml", text)
@@ -21,7 +23,7 @@ class Paid(Site):
         """PUTs (time, MW, Mvar) rows, and waits until the registry has the last."""
         text = "".join(f"{iso(round(at, 3))},{p:.6f},{q:.6f}\n" for at, p, q in readings)
         status, said = self.put("area", "meter.csv", "time,p_mw,q_mvar\n" + text, 20)
-        if status != 200:
+        if status not in self.TAKEN:
             if must:
                 raise Stuck(f"PUT meter.csv answered {status}: {said}")
             return status, said
@@ -49,6 +51,14 @@ class Paid(Site):
 
     def findings(self):
         return list(self.view("t").status.findings)
+
+
+def copy_inputs(x, area):
+    """A plain folder with the area's model and forecast, as a buyer is given it."""
+    (folder := TOP / "copied").mkdir(exist_ok=True)
+    for file in "area.toml", "network.m", "devices.csv", "profiles.csv":
+        (folder / file).write_text(x.held(area, file))
+    return folder
 
 
 def show(lines):

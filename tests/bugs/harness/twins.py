@@ -6,11 +6,15 @@ import time
 
 from harness import TOP, Stuck, expect, free_port, iso
 from harness.books import Paid
+from harness.documents import numbered
+from harness.processes import FEED
 
 COPIES = "area", "twin"
 
 
 class Twins(Paid):
+    TAKEN = 200, 202  # A copy answers 202 while the other is down, or cut off.
+
     def __init__(self, config=""):
         super().__init__()
         doors = {name: free_port() for name in COPIES}
@@ -30,12 +34,17 @@ class Twins(Paid):
     def incarnation(self):
         return self.view("t").status.incarnation
 
+    def put_meter(self, name, text, patience_s=20):
+        """PUTs the feed's next document. The same text for the other copy keeps its number."""
+        document = numbered("meter.csv", FEED.revision(name, "meter.csv", text))
+        return self.put(name, document, text, patience_s)
+
     def give(self, copies, *readings):
         """PUTs (time, MW) rows, each of which must be acknowledged."""
         text = "time,p_mw,q_mvar\n" + "".join(f"{iso(at)},{mw:.6f},0\n" for at, mw in readings)
         for name in copies:
             self.expect(f"{name}'s port", lambda name=name: self.health(name)[0])
-            if (answer := self.put(name, "meter.csv", text, 20))[0] != 200:
+            if (answer := self.put_meter(name, text))[0] not in self.TAKEN:
                 raise Stuck(f"PUT meter.csv at {name} answered {answer}")
 
     def overrule_right_row(self):

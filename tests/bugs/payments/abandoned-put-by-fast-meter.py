@@ -21,7 +21,7 @@ def check():
     line = lambda: site.statement()[0]
     site.send("twin", signal.SIGSTOP)
     site.give(["area"], (site.at(1), 1.9))
-    assert site.put("twin", "meter.csv", meter_text(iso(site.at(1)), 1.9, 0), 2)[0] is None
+    assert site.put_meter("twin", meter_text(iso(site.at(1)), 1.9, 0), 2)[0] is None
     site.give(["area"], (site.at(1), right))
     due = site.expect("a payment", lambda: float(line()["payment"] or 0))
     time.sleep(3)

@@ -1,4 +1,4 @@
-"""Of two meter rows with one date, "the one that was delivered last stands, at whichever copy".
+"""Of two meter rows with one date, the one with the higher revision stands, at whichever copy.
 
 The standby is paused. A wrong mean and a wrong current reading go to both copies, and the PUT to the
 standby times out. The active copy gets both corrections, which are paid. Then the standby wakes.
@@ -26,7 +26,7 @@ def check():
     site.give([awake], *((at, 1.9) for at in dates))
     if not CONTROL:
         text = "time,p_mw,q_mvar\n" + "".join(f"{iso(at)},1.900000,0\n" for at in dates)
-        assert site.put(paused, "meter.csv", text, 2)[0] is None
+        assert site.put_meter(paused, text, 2)[0] is None
     time.sleep(3)
     site.give([awake], *((at, right) for at in dates))
     due = site.expect("a payment", lambda: float(line()["payment"] or 0))

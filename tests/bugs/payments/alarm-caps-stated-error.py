@@ -7,12 +7,11 @@ With --control its enrolment has the default limits, and not those of its connec
 
 from harness import CONTROL, main
 from harness.books import Paid, show
-from harness.script import TOP
 
 
 def check():
     site = Paid()
-    devices = (TOP / "area/input/devices.csv").read_text().replace("load,1,", "load,10,")
+    devices = site.held("area", "devices.csv").replace("load,1,", "load,10,")
     site.deliver("area", "devices.csv", devices + "turbine,2,chp,9,,,,,,factory,,9\n")
     site.deliver("area", "area.toml", site.settings_text.replace("load = 0", "load = 0.05"))
     limits = [] if CONTROL else ["--p-mw=-2,2", "--q-mvar=-2,2"]

@@ -6,18 +6,20 @@ With `--control` it asks with its operator's certificate.
 
 import tomllib
 
-from harness import CONTROL, PERIOD_S, TOP, calls, iso, main
+from harness import CONTROL, PERIOD_S, calls, iso, main
 from harness.api import Caller
+from harness.books import copy_inputs
 from harness.upkeep import Upkeep
 
 
 def check():
-    x, settings = Upkeep(with_ties=False), TOP / "a001/input/area.toml"
+    x = Upkeep(with_ties=False)
     x.go_live()
     x.play_cycle()
     x.play_cycle()
     x.flexgate("admin", "retire", "a001", "--note", "sold")
     x.stop("a001")
+    settings = copy_inputs(x, "a001") / "area.toml"
     seller = tomllib.loads(settings.read_text())["operator"]
     settings.write_text(settings.read_text().replace(f'"{seller}"', '"buyer"'))
     x.flexgate("admin", "apply", settings.parent, "--base=2,0.5", "--out", "application.toml")

@@ -7,7 +7,7 @@ before the sale. The control leaves that row out.
 import shutil
 
 from harness import CONTROL, main
-from harness.books import Paid
+from harness.books import Paid, copy_inputs
 
 
 def check():
@@ -21,8 +21,10 @@ def check():
     site.flexgate("admin", "retire", "t", "--note", "sold")
     site.wipe("area")
     site.go_to(1, 3)
-    site.deliver("area", "area.toml", site.settings_text.replace('"op"', '"buyer"'))
-    site.flexgate("admin", "apply", "area/input", "--base", "1,0", "--out", "new.toml")
+    settings, copy = site.settings_text.replace('"op"', '"buyer"'), copy_inputs(site, "area")
+    site.deliver("area", "area.toml", settings)
+    (copy / "area.toml").write_text(settings)
+    site.flexgate("admin", "apply", copy, "--base", "1,0", "--out", "new.toml")
     site.flexgate("admin", "enrol", "new.toml", "--operator", "buyer")
     shutil.rmtree(site.folder("area") / "keys")
     site.issue("area", "area:t")

@@ -1,4 +1,4 @@
-"""Of two rows with one date the last delivered stands, and no promise depends on clocks.
+"""Of two rows with one date the higher revision stands, and no promise depends on clocks.
 
 The active copy is cut off, its clock jumps 45 s ahead, and it gets a wrong mean. The standby takes
 over and gets the correction, which is paid. The link returns. With --control the clock is right.

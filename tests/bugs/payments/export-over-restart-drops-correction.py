@@ -1,4 +1,4 @@
-"""Of two rows with one date, the one that was delivered last stands (docs/statements.md).
+"""Of two rows with one date, the higher revision stands (docs/statements.md).
 
 A feed of means sends a wrong one. The area is stopped for a new export of its whole folder, in which that mean, still
 the latest, is right. With --control the export leaves the unchanged network file alone.
@@ -7,7 +7,7 @@ the latest, is right. With --control the export leaves the unchanged network fil
 import signal
 import time
 
-from harness import CONTROL, TOP, iso, main, until
+from harness import CONTROL, iso, main, until
 from harness.books import Paid
 from harness.formats import meter_text
 
@@ -22,7 +22,7 @@ def check():
     before, line = site.view("t").status.incarnation, lambda: site.statement()[0]
     site.stop("area", how=signal.SIGTERM)
     for name in ["area.toml", "devices.csv", "profiles.csv"] + ["network.m"] * (not CONTROL):
-        site.deliver("area", name, (TOP / "area/input" / name).read_text())
+        site.deliver("area", name, site.held("area", name))
     site.deliver("area", "meter.csv", meter_text(iso(site.at(1)), f"{right:.6f}", 0))
     site.start("area")
     site.expect("its start", lambda: site.view("t").status.incarnation > before)

@@ -6,7 +6,7 @@ come since. In `--control` that reading is dated 2 s ahead.
 
 import time
 
-from harness import CONTROL, TOP, iso, main, say, until
+from harness import CONTROL, iso, main, say, until
 from harness.room import CHARGE, METER_P, METER_Q, with_breaker
 
 
@@ -25,7 +25,7 @@ def check():
     (line,) = room.admin.statement(iso(room.first), iso(room.first + 1))
     return abs(line.metered.p_mw - 1.25) < 1e-3, (
         f"1.25 MW was sent, and the statement has {line.metered.p_mw:.2f}. By now the file is"
-        f" {'there' if (TOP / 't/input/meter.csv').read_text() == text else 'overwritten'},"
+        f" {'there' if room.held('t', 'meter.csv') == text else 'overwritten'},"
         f" refused is {room.status('t')['refused']}, and {gateway.flags()}"
     )
 

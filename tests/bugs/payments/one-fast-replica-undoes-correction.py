@@ -1,4 +1,4 @@
-"""Of two meter rows with one date the last delivered stands, at whichever copy, and no promise depends on clocks.
+"""Of two meter rows with one date the higher revision stands, at whichever copy, and no promise depends on clocks.
 
 The active copy's clock and one replica's are 4 s fast. It gets a wrong mean, and 2 s later the standby gets the correction.
 No `trial`. With --control all clocks are right.
@@ -38,16 +38,16 @@ def check():
     request = calls.ReadStatementRequest(since=iso(c.first_start), until=iso(end), area="a001")
     metered = lambda: c.ask("ReadStatement", request).lines[0].metered.p_mw
 
-    def put(name, p):
+    def put(name, p, revision):
         text = f"time,p_mw,q_mvar\n{iso(end)},{p},0.5\n{iso(int(time.time()))},2.1,0.5\n"
-        if (got := c.put(name, "meter.csv", text, 10))[0] != 200:
+        if (got := c.put(name, f"meter@{revision}.csv", text, 10))[0] != 200:
             raise Stuck(str(got))
 
     time.sleep(3)
-    put("a001", 1.1)
+    put("a001", 1.1, 1001)
     c.expect("the first figure", lambda: metered() == 1.1)
     time.sleep(WAIT_S)
-    put("twin", 1.9)
+    put("twin", 1.9, 1002)
     holds = bool(until(lambda: metered() == 1.9, 55, 1))
     said = {it: (c.status(it)["alarm"], c.status(it)["warnings"]) for it in ("a001", "twin")}
     return (

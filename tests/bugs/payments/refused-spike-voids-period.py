@@ -22,7 +22,7 @@ def check():
         say(room.expect("a refusal", lambda: gateway.shown("bad_input") and room.health("gateway")))
     source.set(METER_P, 1.9)
     time.sleep(6)
-    say("the gateway's last row:", rows(TOP / "t/input/meter.csv")[-1])
+    say("the gateway's last row is of", room.view("t").status.metered_at)
     room.stop("gateway")
     room.jump_to(room.first + 905)
     time.sleep(3)

@@ -1,4 +1,4 @@
-"""Of two rows with one date, "the one that was delivered last stands, at whichever copy".
+"""Of two rows with one date, the one with the higher revision stands, at whichever copy.
 
 The active copy gets the right mean, and then the standby alone gets a wrong one, which stands.
 The standby is stopped, and the right row is sent to the active copy again.

@@ -1,4 +1,4 @@
-"""A copy saves every meter row before it answers 200, and of two with one date the last stands.
+"""A copy saves every meter row before it answers 200, and of two with one date the higher revision stands.
 
 The active copy gets the right mean, and then the standby alone gets a wrong one, which stands. The right
 row is sent to the active copy again, and 5 s later an ordinary reading. After 5 s more the standby fails.

@@ -1,4 +1,4 @@
-"""Of two meter rows with one date, the last delivered stands. An old disk may not undo that.
+"""Of two meter rows with one date, the higher revision stands. An old disk may not undo that.
 
 The input folder is backed up while it has a wrong mean. The correction is then paid. The area's disk is
 lost, and it starts on an empty `state` and the restored folder, copied by `cp -r`.
@@ -32,7 +32,9 @@ def check():
     subprocess.run(["cp", "-a" if CONTROL else "-r", TOP / "backup", folder], check=True)
     site.start("area")
     site.expect("its start", lambda: site.view("t").status.incarnation > before)
-    site.send_rows([(int(site.now()), right, 0)])
+    # It numbers a plain file only once it has heard that it runs the area.
+    reading = [(int(site.now()), right, 0)]
+    site.expect("its answer", lambda: site.send_rows(reading, must=False)[0] == 200)
     is_undone = until(lambda: float(line()["payment"]) != due, 8, 1)
     return not is_undone, (
         f"the correction to {right:.3f} MW earned {due}. After the restore the statement has"

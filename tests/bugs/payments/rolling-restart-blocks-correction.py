@@ -17,7 +17,7 @@ def check():
     def send(copies, readings):
         text = "".join(f"{iso(site.at(0, minute))},{mw},0\n" for minute, mw in readings.items())
         for name in copies:
-            if (answer := site.put(name, "meter.csv", "time,p_mw,q_mvar\n" + text, 20))[0] != 200:
+            if (answer := site.put_meter(name, "time,p_mw,q_mvar\n" + text))[0] not in site.TAKEN:
                 raise Stuck(f"PUT meter.csv at {name} answered {answer}")
         last = site.at(0, max(readings))
         site.expect("the reading", lambda: unix(site.view("t").status.metered_at) == last)

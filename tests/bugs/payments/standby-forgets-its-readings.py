@@ -26,12 +26,12 @@ def check():
         p_mw, q_mvar = IDLE if minute == 8 else asked
         text = meter_text(iso(site.at(0, minute)), f"{p_mw:.6f}", f"{q_mvar:.6f}")
         for name in COPIES if CONTROL or not 2 <= minute <= 8 else ["twin"]:
-            if (answer := site.put(name, "meter.csv", text, 20))[0] != 200:
+            if (answer := site.put_meter(name, text))[0] != 200:
                 raise Stuck(f"PUT meter.csv at {name} answered {answer}")
         sent.append(p_mw)
         if minute == 8:
             site.read_charge()
-            site.deliver("twin", "charge.csv", (TOP / "area/input/charge.csv").read_text())
+            site.deliver("twin", "charge.csv", site.held("area", "charge.csv"))
         time.sleep(3 if minute == 8 else 0.3)
         if minute == 8:
             site.flexgate("handover", TOP / "area")

@@ -1,4 +1,4 @@
-"""A fallback is the exchange as last metered. Of two rows with one date, the last delivered stands.
+"""A fallback is the exchange as last metered. Of two rows with one date, the higher revision stands.
 
 Both copies get a wrong reading. The standby is down for its correction. The active machine then
 fails, and the standby takes over. With --control the standby gets the correction too.

@@ -18,7 +18,7 @@ def check():
     site.gate(1)
     site.go_to(1)
     if not CONTROL:
-        answer = site.put("twin", "meter.csv", meter_text(iso(site.at(1)), "1.1", "0"), 20)
+        answer = site.put_meter("twin", meter_text(iso(site.at(1)), "1.1", "0"))
         if answer[0] != 200:
             raise Stuck(f"PUT meter.csv at the standby answered {answer}")
     site.stop("twin", how=signal.SIGTERM)

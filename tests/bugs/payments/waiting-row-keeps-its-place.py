@@ -1,4 +1,4 @@
-"""Of two rows with one date the last delivered stands, though one waits at a copy that is cut off.
+"""Of two rows with one date the higher revision stands, though one waits at a copy that is cut off.
 
 Every clock is 45 s fast. The active copy gets a wrong mean, and the cut-off one its correction.
 The clocks are put right, and the link returns. With --after they are put right before either row.

@@ -221,13 +221,26 @@ impl Station {
             let Switch {
                 tie, feeder, at, ..
             } = &sending.switch;
-            tracing::info!(tie, feeder, %at, "passing on a switch");
+            let came = self.first_had(&sending.switch).await;
+            tracing::info!(tie, feeder, %at, ?came, "passing on a switch");
             client
-                .switch_unless(&self.area, tie, feeder, Some(*at), is_void)
+                .switch_unless(&self.area, tie, feeder, (Some(*at), came), is_void)
                 .await?;
             Ok(client.view(&self.area).await?.ties_revision)
         };
         self.post.send(Event::Switched(send.await));
+    }
+
+    /// When a switch first came, by the replicas' time. A restored registry orders reports by that.
+    async fn first_had(&self, switch: &Switch) -> Option<jiff::Timestamp> {
+        let came = super::inputs::ties::first_arrival(&self.kept.holdings(), switch)?;
+        let (mut horizons, is_trial) = (self.horizon.subscribe(), self.config.trial);
+        // A start repeats its switches before the replicas have told it the time.
+        let told = horizons.wait_for(|it| it.clock.is_told() || is_trial);
+        drop(timeout(ANSWER, told).await.ok()?);
+        let (clock, now) = (self.horizon.borrow().clock, self.now());
+        let age = now.files.duration_since(came).ok()?;
+        clock.time(now).checked_sub(age).ok()
     }
 
     async fn keep_time(&self, client: &Client) -> Infallible {

@@ -234,16 +234,18 @@ impl Client {
         feeder: &str,
         at: Option<Timestamp>,
     ) -> Result<(), Error> {
-        self.switch_unless(area, tie, feeder, at, |_| false).await
+        self.switch_unless(area, tie, feeder, (at, None), |_| false)
+            .await
     }
 
     /// The same, but nothing is reported if the tie, as the report would find it, shows that it `is_void`.
+    /// `came` is when the area first had this news.
     pub async fn switch_unless(
         &self,
         area: &str,
         tie: &str,
         feeder: &str,
-        at: Option<Timestamp>,
+        (at, came): (Option<Timestamp>, Option<Timestamp>),
         is_void: impl Fn(&ledger::Tie) -> bool,
     ) -> Result<(), Error> {
         let read = async || {
@@ -260,7 +262,7 @@ impl Client {
                 token: self.replicas.random(),
             };
             let line = json!({"op": "switch", "tie": tie, "feeder": feeder});
-            let overtaken = match self.write(line, switch).await {
+            let overtaken = match self.write(line, With(switch, came)).await {
                 Err(error) if error.rule() == Some(Rule::Ties) => error,
                 outcome => return outcome.map(drop),
             };

@@ -4,6 +4,7 @@
 //! copy may have sent a different figure with one in between. But a file that grows repeats every
 //! row each time. So the newest document's repeats are held back until they could matter.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
@@ -106,7 +107,9 @@ impl Book {
     pub fn add_samples(&mut self, samples: &MeterRows) {
         self.void_future(samples);
         for (&at, &exchange) in samples {
-            if self.rank(at) < Some(Rank::Timed(at)) {
+            // A trial's samples share a date, so the last to come stands.
+            let (known, own) = (self.rank(at), Some(Rank::Timed(at)));
+            if known < own || known == own && self.rows[&at].exchange != exchange {
                 self.take(at, exchange, Rank::Timed(at), Stage::New);
             }
         }
@@ -297,12 +300,23 @@ impl Book {
         self.unsaved.insert(hour_of(at));
     }
 
-    pub fn readings<'a>(&self, dates: impl Iterator<Item = &'a Timestamp>) -> Vec<MeterReading> {
+    /// By date. Of too many, it takes the highest and latest, so that a correction waits for no backlog.
+    pub fn readings<'a>(
+        &self,
+        dates: impl Iterator<Item = &'a Timestamp>,
+        most: usize,
+    ) -> Vec<MeterReading> {
         let reading = |&at| {
             let &Row { exchange, rank, .. } = self.rows.get(&at)?;
             Some(MeterReading { at, exchange, rank })
         };
-        dates.filter_map(reading).collect()
+        let mut all = Vec::from_iter(dates.filter_map(reading));
+        if all.len() > most {
+            all.select_nth_unstable_by_key(most, |it| Reverse((it.rank.in_effect(), it.at)));
+            all.truncate(most);
+            all.sort_by_key(|it| it.at);
+        }
+        all
     }
 
     /// The hours go first, since they have the repeats that have been released.

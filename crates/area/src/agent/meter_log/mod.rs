@@ -167,10 +167,10 @@ impl MeterLog {
         self.due.subscribe()
     }
 
-    /// The oldest new figures that the registry lacks, or else the oldest repeats.
+    /// New figures that the registry lacks, or else repeats.
     pub fn next_batch(&self) -> Vec<MeterReading> {
         let book = lock(&self.book);
-        let due = |dates: &BTreeSet<_>| book.readings(dates.range(..=book.reached()).take(BATCH));
+        let due = |dates: &BTreeSet<_>| book.readings(dates.range(..=book.reached()), BATCH);
         (book.unsent.iter().map(due).find(|it| !it.is_empty())).unwrap_or_default()
     }
 
@@ -180,16 +180,20 @@ impl MeterLog {
         if book.release(last, Stage::New) {
             book.release_samples_under(vec![last]);
         }
-        let earlier = book.unsent.iter().flat_map(|it| it.range(..last));
-        book.readings(earlier.take(most.min(BATCH - 1)).chain([&last]))
+        let mut batch = Vec::new();
+        for dates in &book.unsent {
+            batch.extend(book.readings(dates.range(..last), most.min(BATCH - 1) - batch.len()));
+        }
+        batch.extend(book.readings([&last].into_iter(), 1));
+        batch
     }
 
     /// The registry has acknowledged a batch, and its fallback is now of this date.
     pub fn sent(&self, batch: &[MeterReading], declared: Timestamp) {
         let book = &mut *lock(&self.book);
-        for &MeterReading { at, rank, .. } in batch {
+        for &MeterReading { at, exchange, rank } in batch {
             let is_due = book.unsent.iter().any(|it| it.contains(&at));
-            if is_due && book.rows[&at].rank == rank {
+            if is_due && (book.rows[&at].exchange, book.rows[&at].rank) == (exchange, rank) {
                 book.set_stage(at, Stage::Sent(declared));
             }
         }

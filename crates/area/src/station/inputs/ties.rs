@@ -50,6 +50,18 @@ pub fn write<'a>(switches: impl IntoIterator<Item = &'a Switch>) -> Vec<u8> {
     table(&COLUMNS, switches.into_iter().map(row))
 }
 
+/// Of the first document that has it. Revision 0 may be a copy of any age.
+pub fn first_arrival(all: &documents::Holdings, switch: &Switch) -> Option<std::time::SystemTime> {
+    let is_it =
+        |it: &Switch| (&it.tie, it.at, &it.feeder) == (&switch.tie, switch.at, &switch.feeder);
+    let has_it =
+        |it: &&Document| parse(&it.bytes, |_| true).is_ok_and(|rows| rows.iter().any(is_it));
+    let numbered = all
+        .of(TIE_SWITCHES)
+        .filter(|it| revision(it) > Revision::FIRST);
+    numbered.filter(has_it).map(|it| it.arrived).min()
+}
+
 fn is_among(ties: &[Tie], id: &str) -> bool {
     ties.iter().any(|it| it.tie == id)
 }
