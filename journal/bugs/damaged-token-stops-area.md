@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** Only a missing or blank one was replaced, and it was never synced.
 - **Fix:** One that isn't printable text is replaced, durably.
 - **Cost:** None.
-- **Test:** `crates/inbox/tests/inbox.rs`, `a_damaged_token_is_replaced`. It failed with the fix taken out.
+- **Test:** `crates/documents/tests/documents/token.rs`. It failed with the fix taken out.

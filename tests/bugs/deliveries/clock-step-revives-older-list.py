@@ -4,6 +4,7 @@ Scheduler 1 starts out of touch, on a clock that is 40 s fast. It is sent an emp
 Later scheduler 2 is sent an outage (200). The clock is then set right, and the link returns.
 With --replicas, the replicas' clocks are fast instead, until just before the outage is sent, and
 nothing restarts, but for scheduler 1 with --restart. With --control no clock is wrong.
+With --twice, scheduler 1 is sent its list twice, so that it has given a higher number than scheduler 2.
 """
 
 import sys
@@ -29,6 +30,8 @@ def check():
     c.expect("its port", lambda: c.health(one)[0])
     time.sleep(7)
     c.links.cut([one], c.members)
+    if "--twice" in sys.argv:
+        c.put(one, "outages.csv", NO_OUTAGES, 30)
     answers = [c.put(one, "outages.csv", NO_OUTAGES, 30)]
     if REPLICAS:
         set_clocks(0)

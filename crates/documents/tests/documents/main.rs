@@ -5,3 +5,4 @@ mod folder;
 mod rig;
 mod sending;
 mod store;
+mod token;
