@@ -1,5 +1,7 @@
 # One set of inputs for both schedulers
 
+Receipts and dates have since given way to [numbered documents](documents.md).
+
 ## The problem
 
 Each scheduler read only its own folder. A model tester gave an outage to the active one and killed it, and the standby put 50 MW on the line that was out,

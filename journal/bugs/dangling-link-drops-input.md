@@ -8,3 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** A name that is there and can't be read is refused, and tried again at each poll.
 - **Cost:** None.
 - **Test:** `crates/inbox/tests/inbox.rs`, `no_accident_and_no_restart_after_it_changes_what_is_in_force`. It failed with the fix taken out.
+- **Since 0.6.0:** Inputs are [numbered documents](../documents.md), so that fix and its Rust tests are gone. `crates/documents/tests` and `crates/scheduler/tests/process/deliveries.rs` test what replaced them.

@@ -8,3 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** A missing list stays in force, and is reported. It counts as removed only if the process saw it go, the folder is the same one, the required files stayed, and 2 s have passed. I considered never believing a removal, but that would break senders that lift outages so.
 - **Cost:** A removal takes 2 s. One made while the process is down is refused.
 - **Test:** `crates/inbox/tests/inbox.rs`, `no_accident_and_no_restart_after_it_changes_what_is_in_force`. It failed with the fix taken out.
+- **Since 0.6.0:** Inputs are [numbered documents](../documents.md), so that fix and its Rust tests are gone. `crates/documents/tests` and `crates/scheduler/tests/process/deliveries.rs` test what replaced them.

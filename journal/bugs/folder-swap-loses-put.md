@@ -8,3 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** A file that couldn't undo a delivery in the registry can't undo one that is on its way. That covers a delivery that was answered 202 too. The call waits for its own content, and answers 409 if another delivery took its place first.
 - **Cost:** Of two `PUT`s that overlap, the first may get 409.
 - **Test:** Both in `crates/scheduler/src/deliveries/desk/tests.rs`.
+- **Since 0.6.0:** Inputs are [numbered documents](../documents.md), so that fix and its Rust tests are gone. `crates/documents/tests` and `crates/scheduler/tests/process/deliveries.rs` test what replaced them.

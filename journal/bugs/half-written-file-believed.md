@@ -12,3 +12,4 @@ State: fixed. Rank 1.
 - **Fix:** The kernel [tells](../files-written-in-place.md) whether a file was written under its own name. Where it can't, a file that was held open, or is newer than its folder, counts as that.
 - **Cost:** One inotify instance for each folder. To remove a list and write a shorter one in its place is now refused.
 - **Test:** `tests/bugs/deliveries/half-written-file-believed.py`.
+- **Since 0.6.0:** Inputs are [numbered documents](../documents.md), so that fix and its Rust tests are gone. `crates/documents/tests` and `crates/scheduler/tests/process/deliveries.rs` test what replaced them.

@@ -8,3 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** Areas and schedulers refuse an input if a like-named file came after it, has other bytes, and stays for 2 s (`inbox/src/namesake.rs`). In a folder that was copied whole, it must be dated 10 s later. The next delivery of the right file ends the refusal.
 - **Cost:** A draft that is kept in the folder as `outages.txt` stops the area, as it already did where there was no list.
 - **Test:** `tests/bugs/deliveries/misnamed-list-goes-unseen.py`, and `crates/inbox/tests/unseen.rs`.
+- **Since 0.6.0:** Inputs are [numbered documents](../documents.md), so that fix and its Rust tests are gone. `crates/documents/tests` and `crates/scheduler/tests/process/deliveries.rs` test what replaced them.

@@ -8,3 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** Every missing input is.
 - **Cost:** A stray `ties.txt` or `Ties.csv` in the folder stops the area's summaries until it is removed.
 - **Test:** `a_file_that_may_be_missing_may_not_be_misnamed` in `crates/inbox/tests/inbox.rs`, seen to fail without the fix.
+- **Since 0.6.0:** Inputs are [numbered documents](../documents.md), so that fix and its Rust tests are gone. `crates/documents/tests` and `crates/scheduler/tests/process/deliveries.rs` test what replaced them.

@@ -8,3 +8,4 @@ State: fixed. Rank 2.
 - **Fix:** It also counts so if it was there when the files in force were last saved.
 - **Cost:** None.
 - **Test:** `nor_does_it_if_the_file_in_force_came_with_an_old_date` in `crates/inbox/tests/cut.rs`.
+- **Since 0.6.0:** Inputs are [numbered documents](../documents.md), so that fix and its Rust tests are gone. `crates/documents/tests` and `crates/scheduler/tests/process/deliveries.rs` test what replaced them.

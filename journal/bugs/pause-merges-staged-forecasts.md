@@ -8,3 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** It is renewed whenever the name gets or loses a file. With no such watch, one event is not taken as proof of one file.
 - **Cost:** None found.
 - **Test:** `tests/bugs/deliveries/pause-merges-staged-forecasts.py`, and `crates/inbox/tests/unseen.rs`.
+- **Since 0.6.0:** Inputs are [numbered documents](../documents.md), so that fix and its Rust tests are gone. `crates/documents/tests` and `crates/scheduler/tests/process/deliveries.rs` test what replaced them.

@@ -13,3 +13,4 @@ State: fixed. Rank 2.
 - **Fix:** A list that is written in place loses no rows. If all the required files are written in place together, the folder counts as copied, and a former content in it conflicts.
 - **Cost:** A file that is written in place waits another 0.1 s. A scheduler that gets no inotify instance goes by its folder's [mark](../folder-evidence.md).
 - **Test:** `tests/bugs/deliveries/restored-folder-undoes-delivery.py`.
+- **Since 0.6.0:** Inputs are [numbered documents](../documents.md), so that fix and its Rust tests are gone. `crates/documents/tests` and `crates/scheduler/tests/process/deliveries.rs` test what replaced them.

@@ -8,3 +8,4 @@ State: fixed. Rank 2.
 - **Fix:** A receipt keeps the spans before each delivery that came unseen. A file that is dated within one counts as a former version.
 - **Cost:** A file that was prepared in such a span, and is renamed in later, stays out of force with an alarm until it is touched.
 - **Test:** `a_file_that_was_replaced_unseen_does_not_come_back_with_a_backup`, in `crates/scheduler/src/deliveries/receipt/tests.rs`.
+- **Since 0.6.0:** Inputs are [numbered documents](../documents.md), so that fix and its Rust tests are gone. `crates/documents/tests` and `crates/scheduler/tests/process/deliveries.rs` test what replaced them.
