@@ -30,7 +30,7 @@ We considered sending the whole day to the verifier after any failure. That is s
 Mixing is sound because both judge the same pulled witnesses, and the links' check needs only their frames and pulls.
 
 All 601 check by default, with their outer bounds confirmed. Those of 0.1.0 and 0.3.0 still did once the bounds on forecast error had been tightened. The prover lost its three branches for evidence 5, and knows no edition.
-`first-prover` has its own copy of the lanes. It still takes the no-load voltages from `grid`, and if those move, the verifier takes over.
+The frozen prover of 0.1.0 was [deleted later](first-prover-deleted.md).
 
 A running area never proved its own older summaries again. It reads the stored cells to steer by, and judges the outputs by a power flow.
 So it depends only on how positions decode, which is part of the format.

@@ -15,7 +15,7 @@ State: fixed. Rank 1.
   | two of 2,689 fresh areas | Today's outer bound is 5 and 0.3 kVA looser at one facet |
 
 - **Fix:** Trying both orders mended the first five. It left 17 of 2,689 fresh random areas refused, and 268 of 1,200 variants of the tester's four substations.
-  The causes have nothing in common, so we gave up on tightening. We didn't try smaller cells, since many fall short at a corner, which those leave as it is. Evidence 4 is now checked by 0.1.0's own network proof and outer bound, in `crates/first-prover`, wherever
-  [they know all that the day asks](../../docs/internals/first-prover.md). No slack was added, and the second order is gone. It finds every stored triangulation again bit for bit, and all of those summaries are proved. So are 1,629 that were made afterwards.
-- **Cost:** About 6,100 more lines of trusted code, copied from that release and never to be changed.
+  The causes have nothing in common, so we gave up on tightening. We didn't try smaller cells, since many fall short at a corner, which those leave as it is. Evidence 4 was then checked by 0.1.0's own network proof and outer bound, in `crates/first-prover`, wherever
+  they knew all that the day asked. No slack was added, and the second order is gone. It found every stored triangulation again bit for bit, and all of those summaries are proved. So are 1,629 that were made afterwards.
+- **Cost:** About 6,100 more lines of trusted code, copied from that release. They have since been [deleted](../first-prover-deleted.md), and the verifier confirms these summaries.
 - **Test:** `the_first_releases_tightest_summaries_are_proved_again` and `the_first_releases_rules_refuse_what_is_untrue` in `crates/flexgate/tests/upgrade/files.rs`. Six of the first one's seven cases failed with that release's prover switched off.

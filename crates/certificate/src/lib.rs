@@ -47,7 +47,7 @@ pub use flows::{Breach, Case, Flows, LANES};
 pub use frame::{Frame, Leeway, Patterns};
 pub use last::Last;
 pub use packed::{Packed, Unpacked};
-pub use recheck::{Hints, Method, Record, check, check_by, check_within, is_first_provers};
+pub use recheck::{Hints, Method, Record, check, check_by, check_within};
 pub use spool::Spool;
 pub use summary::polygon;
 pub use triangulation::{Cell, Corner, Edge, Facet, Planes, PoleView, Triangulation};

@@ -8,10 +8,9 @@ use std::fmt;
 use std::sync::OnceLock;
 
 use bounder::Bounder;
-use certificate::outer::{CHARGE_NOISE, Curbed, Hinted, curbed};
-use certificate::{Evidence, Hints, Record, Rejected, is_first_provers};
-use first_prover::outer as first;
-use grid::{Complex, Day, Period};
+use certificate::outer::{CHARGE_NOISE, Curbed, curbed};
+use certificate::{Evidence, Hints, Record, Rejected};
+use grid::{Complex, Day};
 use rayon::prelude::*;
 use summary::polygon::{Polygon, dot};
 use summary::{Facets, Summary};
@@ -136,11 +135,10 @@ impl Bounders<'_> {
                 .enclose(period, curbed, (hints, offered), tolerance, aims)
                 .1
         };
-        let ways: [Way; 4] = [
+        let ways: [Way; 3] = [
             &|_| Some(aimed(patient()?, noisy, &[])),
             &|aims| Some(aimed(patient()?, exact, aims)),
             &|aims| Some(aimed(in_full()?, exact, aims)),
-            &|_| first_polygon(day, period, hints, tolerance),
         ];
         let mut hull = aimed(&self.usual, noisy, &[]);
         for way in ways {
@@ -170,27 +168,6 @@ fn edges(Polygon(corners): &Polygon) -> impl Iterator<Item = Side> {
                 .fold(f64::MIN, f64::max),
         )
     })
-}
-
-/// The first release's bound, which took each of a day's limits as necessary.
-fn first_polygon(
-    day: &Day,
-    period: &Period,
-    hints: &[Hinted],
-    tolerance_mva: f64,
-) -> Option<Polygon> {
-    (is_first_provers(day, period) && !day.has_cautious_limits()).then_some(())?;
-    let restated = Vec::from_iter(hints.iter().map(|(hint, _)| first::Hint {
-        direction: hint.direction,
-        end: hint.end,
-        prices: hint.prices.clone(),
-    }));
-    let hints = Vec::from_iter(restated.iter().zip(hints.iter().map(|it| it.1)));
-    let facets = first::Bounder::new(day)
-        .ok()?
-        .facets(period, &hints, tolerance_mva);
-    let side = |[p, q, bound]: [f64; 3]| (Complex::new(p, q), bound);
-    Some(Polygon::within(facets.into_iter().map(side)))
 }
 
 #[test]

@@ -5,7 +5,7 @@ use grid::Complex;
 use super::lanes::Ends;
 use super::model::Model;
 use super::model::disc::abs;
-use super::skeleton::{CENTRE, Edge, Skeleton};
+use super::skeleton::{CENTRE, Skeleton};
 
 /// The flow at the interface, per unit. All but `arriving` are discs, as a centre and a radius.
 pub struct Exchanges {
@@ -104,27 +104,6 @@ impl Proof {
 
     fn place(&self, slot: usize) -> usize {
         self.places[slot].expect("the slot is in a cell")
-    }
-
-    /// One with no split busbars and no forecast error, whose parts another prover has found by slot.
-    pub(crate) fn of_parts(
-        (faces, poles): (&[impl AsRef<[usize]>], &[usize]),
-        vertex: impl Fn(usize) -> VertexProof,
-        edge: impl Fn(usize, usize) -> EdgeProof,
-    ) -> Self {
-        let skeleton = Skeleton::new(faces, poles);
-        let slots = &skeleton.vertices;
-        let edge = |it: &Edge| edge(slots[it.ends[0]], slots[it.ends[1]]);
-        Self {
-            vertices: slots.iter().copied().map(vertex).collect(),
-            swings: vec![Vec::new(); slots.len()],
-            pairs: skeleton.pairs.clone(),
-            edges: skeleton.edges.iter().map(edge).collect(),
-            places: skeleton.places,
-            drift_mva: 0.0,
-            play_mva: 0.0,
-            drifts: Default::default(),
-        }
     }
 
     /// The exchange and its error are quadratics in the weights, and so they are again in the

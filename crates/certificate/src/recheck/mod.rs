@@ -4,7 +4,6 @@
 //! The `quick` one is for callers who trust the fast prover. The outer bound and
 //! `error_mva` don't bear on safety, and aren't judged here.
 
-mod first;
 mod plain;
 mod quick;
 mod record;
@@ -16,7 +15,6 @@ use summary::{Encoded, Summary};
 use verifier::Budget;
 
 use crate::{Certified, Evidence, Rejected};
-pub use first::is_first_provers;
 pub use record::{Hints, Record};
 
 /// Who is to prove a stored summary again.

@@ -2,7 +2,6 @@
 
 use rayon::prelude::*;
 
-use super::first;
 use super::record::{Record, Sheet};
 use crate::checker::rows;
 use crate::energy::Accounts;
@@ -19,12 +18,10 @@ pub fn doubted(record: &Record, advance: &(dyn Fn() + Sync)) -> Option<Vec<usize
     let accounts = Accounts::read(&record.summary)?;
     let mut checker = Checker::new(day, Unbounded).ok()?;
     (0..day.periods).for_each(|period| checker.hold_firm(period, evidence.is_firm(period)));
-    let first = evidence.is_held_firm().then(|| first::Model::new(day).ok());
     let quick = Quick {
         record,
         accounts: &accounts,
         checker: &checker,
-        first: first.flatten(),
     };
     let prove_all = |periods: &[usize]| {
         let mut prover = Prover::new(checker.model());
@@ -56,14 +53,12 @@ struct Quick<'a> {
     record: &'a Record<'a>,
     accounts: &'a Accounts,
     checker: &'a Checker<'a>,
-    /// For evidence 4.
-    first: Option<first::Model<'a>>,
 }
 
 impl Quick<'_> {
     /// Proves a period's set, with its witnesses pulled as they are on record.
     fn prove(&self, prover: &mut Prover, period: usize, sheet: &Sheet) -> Option<()> {
-        let (day, stored) = (self.record.day(), &sheet.triangulation);
+        let stored = &sheet.triangulation;
         let (claimed, layout) = (&self.record.summary.periods[period], self.accounts.layout());
         let facets = self.record.facets(period, sheet);
         let is_as_published =
@@ -71,15 +66,9 @@ impl Quick<'_> {
         is_as_published.then_some(())?;
         let mut stage = self.checker.stage(period, &self.record.frames[period]);
         let draft = || sheet.draft.clone();
-        let again = match &self.first {
-            Some(model) if first::is_first_provers(day, &sheet.figures) => stage
-                .prove_by(draft(), |figures, outputs, cells| {
-                    first::prove((day, model), figures, outputs, cells)
-                }),
-            _ => stage.prove(prover, draft()),
-        };
         // The prover that made a triangulation finds the same one. Another must prove its pulls afresh.
-        let proven = again
+        let proven = stage
+            .prove(prover, draft())
             .ok()
             .filter(|it| it.triangulation().is_same(stored))
             .or_else(|| {

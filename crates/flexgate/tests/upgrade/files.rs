@@ -98,7 +98,7 @@ fn old_summaries_of_every_shape_are_proved_again(
 }
 
 /// Only the substations mean more today than they did. That release also drew `outer` round plants
-/// that were held below their forecast by its error.
+/// that were held below their forecast by its error. At one facet, its bound was tighter than today's.
 #[rstest]
 fn the_first_releases_tightest_summaries_are_proved_again(
     #[values(
@@ -111,13 +111,17 @@ fn the_first_releases_tightest_summaries_are_proved_again(
         "substation-rounding"
     )]
     area: &str,
+    #[values(" --quick", "")] method: &str,
 ) {
     let stored = Stored::close_calls();
-    let (is_proved, said) = stored.run(&format!("check {area} --summary {area}/summarized"));
+    let (is_proved, said) =
+        stored.run(&format!("check {area} --summary {area}/summarized{method}"));
     assert!(is_proved, "{said}");
     let has_doubted_plants = ["mesh-order", "current-limit"].contains(&area);
     if has_doubted_plants {
         assert!(said.contains("may carry more than outer"), "{said}");
+    } else if area == "outer" {
+        assert!(said.contains("only to within 0.005"), "{said}");
     } else {
         assert_eq!(said.is_empty(), !area.starts_with("substation"), "{said}");
     }
@@ -139,10 +143,12 @@ fn the_first_releases_rules_refuse_what_is_untrue(
     #[case] from: &str,
     #[case] to: &str,
     #[case] cause: &str,
+    #[values(" --quick", "")] method: &str,
 ) {
     let (stored, file) = (Stored::close_calls(), format!("{area}/{file}"));
     std::fs::write(stored.path(&file), stored.read(&file).replace(from, to)).unwrap();
-    let (is_proved, said) = stored.run(&format!("check {area} --summary {area}/summarized"));
+    let (is_proved, said) =
+        stored.run(&format!("check {area} --summary {area}/summarized{method}"));
     assert!(!is_proved && said.contains(cause), "{said}");
 }
 
@@ -161,7 +167,8 @@ fn an_untrue_outer_bound_of_the_first_release_is_not_confirmed() {
     bytes.extend(Digest::of(&bytes).0);
     std::fs::write(file, bytes).unwrap();
     let (is_proved, said) = stored.run("check outer --summary outer/summarized");
-    assert!(is_proved && said.contains("only to within 0.08"), "{said}");
+    // The cut is of 85 kVA, and today's bound is 5 kVA looser than the true facet.
+    assert!(is_proved && said.contains("only to within 0.09"), "{said}");
 }
 
 #[test]
