@@ -30,9 +30,10 @@ In all, 163 have loops, 295 forecast errors, 115 a band of 0.03 pu or more, and 
 | check | proved | `outer` confirmed only in part |
 | --- | --- | --- |
 | The verifier alone, before the deletion | 564 | 0 |
+| The same, after it | 564 | 0 |
 | `--quick`, after it | 564 | 0 |
 
-Both warned of the same 208, whose files mean more today: 37 should be summarized again, and 171 may carry more than `outer`. So those 208 say nothing of `outer`.
+All three warned of the same 208, whose files mean more today: 37 should be summarized again, and 171 may carry more than `outer`. So those 208 say nothing of `outer`.
 
 With no refusal in 564, the rate on such areas is under 0.53%, with 95% confidence. Long days were not tried afresh.
 
