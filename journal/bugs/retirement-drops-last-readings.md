@@ -11,3 +11,5 @@ State: fixed. Rank 1.
 - **Cost:** Log version 7. A retired area's key can change its own readings for six weeks, unless it is revoked.
 - **Test:** `a_retired_area_may_send_its_last_readings_unless_it_was_revoked` in `crates/ledger/tests/rules/accounts/joins.rs`, which failed
   without the fix. So did `retirement-drops-last-readings.py` and `retirement-in-mid-period.py` in `tests/bugs/payments`.
+
+With numbered documents it came back as a race: a retired area could be turned away before it had looked in its folder. It now looks before it sends its last rows.

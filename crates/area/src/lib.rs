@@ -176,10 +176,8 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
         if config.listen.is_some() {
             tokio::time::sleep(LAST_EVENTS).await;
         }
-        if let Some(protocol::Error::Denied(_)) = cause.downcast_ref()
-            && let Some(log) = agent::Site::meter_log(&station)
-        {
-            log.send_last(area, client).await;
+        if let Some(protocol::Error::Denied(_)) = cause.downcast_ref() {
+            station.send_last_readings(client).await;
         }
     }
     stopped

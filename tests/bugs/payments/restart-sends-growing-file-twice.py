@@ -22,7 +22,7 @@ def check():
     def delay(mw):
         began = time.time()
         text = f"time,p_mw,q_mvar\n{old}{iso(x.at(1))},{mw},0\n{iso(int(x.now()))},1,0\n"
-        assert x.put("area", "meter.csv", text, 30)[0] == 200
+        assert (answer := x.put("area", "meter.csv", text, 30))[0] == 200, answer
         until(lambda: x.statement()[0]["metered_mw"] == str(mw), 90, 1)
         return round(time.time() - began)
 

@@ -55,6 +55,18 @@ impl Station {
         }
     }
 
+    /// A retired area may be turned away before it has looked in its folder.
+    pub(crate) async fn send_last_readings(self: &Arc<Self>, client: &protocol::Client) {
+        self.take_in().await;
+        // Neither copy of a pair will be active again, and so judge them. The registry still does.
+        if self.pair.is_some() {
+            let all = self.kept.holdings();
+            let undisputed = all.of(METER).filter(|it| !all.is_disputed(&it.id.name));
+            undisputed.for_each(|it| self.log_meter(it));
+        }
+        self.meter_log.send_last(&self.area, client).await;
+    }
+
     /// Gives the same answer until the reading changes. It blocks.
     pub(super) fn metered(&self, setting: &Setting) -> Option<Fallback> {
         if self.horizon.borrow().cycle.is_none() {

@@ -26,7 +26,7 @@ pub struct Exchange {
     folder: TempDir,
     authority: Authority,
     pub address: String,
-    replica: Replica,
+    pub replica: Replica,
 }
 
 impl Exchange {

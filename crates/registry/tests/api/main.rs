@@ -9,4 +9,5 @@ mod limits;
 mod lists;
 mod outage;
 mod parties;
+mod releases;
 mod statements;
