@@ -39,10 +39,13 @@ A copy alone is not bound by revision 0, so an operator can still empty a folder
 `simulate --documents` runs the shipping stations, inlets and registry. Senders use both ways in, late and repeatedly, with invalid documents, lists that only one model allows, and reused revisions.
 Machines are killed, paused, cut off, rolled back and wiped, disks fill up and rot, clocks jump, and the registry is restored. Every second it holds each 200 against both disks, the note and the active copy.
 It catches four planted breaches. It replaces the seeded histories of one list, which ran no link and no registry.
+CI runs 16 seeds, of about 5 s of a core each. Some 500 were run once, which found the first two mistakes below. Most other failures were the checker's own, after two disks or a lone copy's only one had been damaged.
 
 ## What went wrong on the way
 
 - An invalid forecast got 200, in 1 seed of 160. It came just after a claim, before the copy judged anything, and was retired while its answer waited. A retired document was taken to be as safe as those that replaced it. The answer now waits for its own verdict.
+- A charge reading that came while the clock was slow was ranked as being in the future, and stayed below an older one after the clock was set right. Only the comparison of the two copies showed that.
+- A copy whose newest forecast has rotted still tells the other that the older ones are spent. Keeping those was tried, and only made the copies differ: they are outdated either way, and the note holds both.
 - The active copy saved the standby's verdicts before it sent its journal. With its disk hung, the standby fell behind and could never take over. The simulation missed that, and `hung-disk-keeps-area.py` found it.
 - A handover could begin in the 100 ms before the folder was next polled, and then waited for a summary that the new input had made impossible. It now has the copy look first.
 - A waiting copy that was restored to before its first start found its plain files refused, once it had followed the other: that one had long retired revision 0. They are now kept, and give way as any first files do.

@@ -85,7 +85,9 @@ pub struct Charges {
     places: BTreeMap<String, (usize, Option<usize>)>,
     /// The places of those that still say something, and of the highest.
     in_use: BTreeSet<usize>,
-    /// The cycle by which readings were taken to be in the future.
+    /// The latest reading that was taken to be in the past, and the earliest in the future. A clock that is
+    /// set right, or another cycle, may move them.
+    divide: [Option<Timestamp>; 2],
     cycle: Option<(Timestamp, usize)>,
 }
 
@@ -97,7 +99,11 @@ impl Charges {
             true => self.stores.clone(),
             false => Stores::of(&inputs.area.devices).into(),
         };
-        let mut is_news = !has_stores || self.cycle != docket.arrivals.known.cycle;
+        let [past, future] = self
+            .divide
+            .map(|it| it.map(|it| docket.arrivals.is_future(it)));
+        let mut is_news = !has_stores || past == Some(true) || future == Some(false);
+        is_news |= self.cycle != docket.arrivals.known.cycle;
         let mut known = BTreeMap::from_iter(self.documents.iter().map(|it| (&it.id, it)));
         let mut documents = Vec::new();
         for document in docket.accepted(CHARGE) {
@@ -152,11 +158,18 @@ impl Charges {
         let others = BTreeSet::from_iter(BTreeMap::from_iter(others).into_values());
         let others = others.into_iter().rev().take(MOST_OF_OTHERS).map(Some);
         let in_use = in_use.chain(others).chain([documents.len().checked_sub(1)]);
+        let rows = documents.iter().flat_map(|it| it.rows.by_store.values());
+        let times = rows.flatten().map(|it| it.0);
+        let divide = [
+            times.clone().filter(|it| !arrivals.is_future(*it)).max(),
+            times.filter(|it| arrivals.is_future(*it)).min(),
+        ];
         Self {
             stores,
             in_use: in_use.flatten().collect(),
             documents,
             places,
+            divide,
             cycle: arrivals.known.cycle,
         }
     }

@@ -34,6 +34,8 @@ pub struct Audit {
     noted: BTreeMap<String, Revision>,
     /// Those that the active copy worked without at the last check. A hold takes a moment to show.
     suspects: BTreeSet<Id>,
+    /// A copy may drop what these replaced, though it never got them.
+    rotten: Vec<Id>,
     pub has_begun: [bool; 2],
     /// By the registry's last answer: the active copy, and the open cycle's first period.
     pub active: Option<usize>,
@@ -134,8 +136,12 @@ impl Deliveries {
         let holdings = self.run.hosts[copy].synced();
         let (ids, mut owed) = (accepted(&holdings), std::mem::take(&mut self.audit.owed));
         self.audit.has_begun[copy] = holdings.has_begun();
+        let rotten = holdings.lost().filter(|it| !self.audit.rotten.contains(it));
+        let rotten = Vec::from_iter(rotten.cloned());
+        self.audit.rotten.extend(rotten);
         for it in &mut owed {
             let has_it = self.stands(&it.sent, &ids);
+            it.is_on[copy] &= has_it || !self.stands(&it.sent, &self.audit.rotten);
             if it.is_on[copy] && !has_it {
                 let name = &it.sent.id.name;
                 self.fail(format!("2: {name} got 200, and is not on disk {copy}"));
@@ -191,11 +197,16 @@ impl Deliveries {
             let all = Vec::from_iter(all.iter().chain(&used).map(names));
             self.fail(format!("1: the copies differ: {all:?}"));
         }
+        // Those count too whose only bytes have rotted.
+        let mut ever = Vec::from_iter(self.senders.made.iter().map(|it| it.id.clone()));
+        ever.retain(|id| {
+            disks
+                .iter()
+                .any(|it| it.is_accepted(id) && !it.is_retired(id))
+        });
         let lost = self.senders.made.iter().find(|sent| {
             let was_accepted = disks.iter().any(|it| it.is_accepted(&sent.id));
-            let is_disputed = disks[0].is_disputed(&sent.id.name);
-            let is_damaged = !disks.iter().any(|it| it.knows(&sent.id));
-            was_accepted && !is_disputed && !is_damaged && !self.stands(sent, &all[0])
+            was_accepted && !disks[0].is_disputed(&sent.id.name) && !self.stands(sent, &ever)
         });
         if let Some(name) = lost.map(|it| it.id.name.clone()) {
             self.fail(format!("1: {name} was accepted, and an older one stands"));

@@ -180,7 +180,11 @@ impl Deliveries {
 
     /// With no fault left, a new document of each file gets 200 from either copy.
     pub(super) fn send_last(&mut self) {
-        let first = self.run.feeder.period().min(self.run.open);
+        let first = self
+            .run
+            .feeder
+            .period()
+            .min(self.audit.open.unwrap_or(self.run.open));
         // A disk may have rotted that had the only copy of one, and a model is valid only as a whole.
         let (copy, model) = (
             self.any_copy(),
