@@ -2,7 +2,7 @@
 stop ../a001/pid
 stop ../a001/feed-pid
 mkdir -p "$TOP"/machine-{6,7}/a001/input
-for n in 6 7; do cp -a "$TOP"/a001/{config.toml,keys} "$TOP/machine-$n/a001"; done
+for n in 6 7; do cp -a "$TOP"/a001/{config.toml,keys,meter.csv,charge.csv} "$TOP/machine-$n/a001"; done
 cp -a "$TOP"/a001/{input,state,archive} "$TOP/machine-6/a001"
 
 here='s|/var/lib/flexgate/areas|.|'
@@ -12,7 +12,7 @@ start_machine() { # NUMBER OTHER-NUMBER
 }
 start_machine 6 7
 start_machine 7 6
-await test -e "$TOP/machine-7/a001/input/devices.csv"
+await compgen -G "$TOP/machine-7/a001/input/kept/*devices.csv"
 await shows '1 with a standby'
 
 for n in 6 7; do

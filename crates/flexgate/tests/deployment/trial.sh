@@ -30,7 +30,7 @@ cd "$TOP/northmark"
 follow connecting "Ties"
 for n in 1 2; do
   branch=$(grep "^t001,a00$n," "$TOP/own/ties.csv" | cut -d, -f3)
-  as_operator $n "Start" "/^archive/a ties = [{ tie = 't001', branch = $branch }]"
+  as_operator $n "Start" "s/^now=.*/now=2027-06-01T08:00:00Z/; /^archive/a ties = [{ tie = 't001', branch = $branch }]"
   feed
 done
 
