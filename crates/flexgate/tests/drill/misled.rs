@@ -40,7 +40,7 @@ fn future_times_and_half_written_files_do_not_stick() {
 }
 
 #[test]
-fn batteries_with_no_charge_readings_are_not_used() {
+fn a_charge_file_with_no_rows_leaves_the_last_readings_standing() {
     let rig = Rig::playing(&[
         "0,no-charge,a003,600",
         "0,kill,a003,0",
@@ -48,7 +48,8 @@ fn batteries_with_no_charge_readings_are_not_used() {
         "3,wait,,results",
         "3,heal,,",
     ]);
-    rig.drill(1);
+    // The drill's replay fails it if the outputs take a battery past what it holds.
+    assert!(rig.drill(1).on_fallback(1).is_empty());
     let unused = Rig::playing(&[]);
     unused.drill(1);
     let batteries = |rig: &Rig| {
@@ -57,7 +58,7 @@ fn batteries_with_no_charge_readings_are_not_used() {
         rows.map(|(_, rest)| rest.to_owned()).collect::<Vec<_>>()
     };
     assert!(!batteries(&rig).is_empty());
-    assert_eq!(batteries(&rig), batteries(&unused));
+    assert_ne!(batteries(&rig), batteries(&unused));
 }
 
 #[test]
