@@ -21,6 +21,10 @@ The [docs](../README.md) describe the present.
 | | [gateway-points](gateway-points.md) | Points are kept apart from the files |
 | | [meter-readings](meter-readings.md) | Who keeps meter rows, and which mean stands |
 | | [deliveries](deliveries.md) | A log of deliveries, and one order for them |
+| | [documents](documents.md) | Numbered documents: the store, the ways in, plain names and the schedulers |
+| | [area-documents](area-documents.md) | An area's inputs as a function of its documents |
+| | [pair-documents](pair-documents.md) | Two copies on numbered documents |
+| | [spare-columns](spare-columns.md) | Which spare columns are refused by name |
 | | [renumbering](renumbering.md) | Knowing a bus again, and stricter readers |
 | | [generator](generator.md) | What synthetic areas look like |
 | | [power-flow](power-flow.md) | Which power flow, and its speed |
@@ -28,6 +32,9 @@ The [docs](../README.md) describe the present.
 | | [network-proof](network-proof.md) | The proof on weak and meshed networks, in levels |
 | | [laterals](laterals.md) | The prover's time on trees |
 | | [meshes](meshes.md) | The prover's time on rings and street meshes |
+| | [surplus](surplus.md) | Room for more sun than was forecast |
+| | [first-prover-deleted](first-prover-deleted.md) | The trial that let the prover of 0.1.0 go |
+| | [comparison-proof-review](comparison-proof-review.md) | A second reading of the proof by comparison networks, with its counter-examples |
 | | [proof-speed](proof-speed.md) | The proof's time with forecast errors, and why low-voltage grids weren't reduced |
 | | [forecast-error](forecast-error.md) | How forecast error is bounded |
 | | [responding](responding.md) | Q(P) curves, and regulators inside an area |
@@ -45,6 +52,7 @@ The [docs](../README.md) describe the present.
 | | [verifier](verifier.md) | A second, plain proof of every stored summary |
 | | [verifier-review](verifier-review.md) | What a review of the verifier found |
 | Summaries | [tracer](tracer.md) | How witnesses are found |
+| | [crescents](crescents.md) | Keeping a slender set round its plan |
 | | [summaries](summaries.md) | From witnesses to facets |
 | | [strained-networks](strained-networks.md) | The centre, loops in the tracer, and retries |
 | | [centres](centres.md) | Three centres, dents and tips |
@@ -59,6 +67,7 @@ The [docs](../README.md) describe the present.
 | | [waiting](waiting.md) | Asking for tables before they are read |
 | | [stretches](stretches.md) | How an easy day is walked, and what else was tried for a storm's time |
 | Areas | [area](area.md) | The area process |
+| | [cheapest-outputs](cheapest-outputs.md) | Outputs at least cost, and why later periods come after the result |
 | | [station](station.md) | The station as a state machine |
 | | [station-rules](station-rules.md) | Four rules for its outputs |
 | | [seal](seal.md) | Telling a stop from a rollback |
@@ -76,6 +85,7 @@ The [docs](../README.md) describe the present.
 | | [turns](turns.md) | Many areas on one machine |
 | | [ties](ties.md) | Ties that switch while an area isn't listening |
 | Registry | [ledger](ledger.md) | The rules of the exchange |
+| | [log-8](log-8.md) | Revisions in the log, and what else changed with it |
 | | [roll](roll.md) | Which copy runs an area, and whether it is there |
 | | [log-6](log-6.md) | Changing the log without breaking older areas, and the index of history |
 | | [registry](registry.md) | Payloads beside the log, and bursts |
@@ -94,6 +104,7 @@ The [docs](../README.md) describe the present.
 | | [console](console.md) | The console |
 | | [last-copies](last-copies.md) | What must be read before a copy is deleted |
 | Scheduler | [scheduler](scheduler.md) | The optimiser |
+| | [room-for-errors](room-for-errors.md) | Room on the grid for the areas' stated errors |
 | | [transmission](transmission.md) | The transmission grid's model |
 | | [solve](solve.md) | The solve's roofline, and starting before the gate |
 | | [least-violation](least-violation.md) | One strict solve, and local damping for national grids |
@@ -130,7 +141,7 @@ The [docs](../README.md) describe the present.
 ## Alternatives
 
 [`alternatives/`](alternatives) holds designs that were built, measured and not chosen. Each patch's first
-line names the commit that it applies to, and its entry has the figures.
+line names the commit that it applies to, and its entry has the figures. The scripts there are the trials that entries cite.
 
 ```sh
 git worktree add ../trial COMMIT

@@ -9,8 +9,8 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | `referee rolling` is negative on two weak networks | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
-| Gateway | A master's cut of up to 35 s goes unbooked if one connects again first. A wiped area forgets its master if the registry was restored from before that | Reading |
-| Restores | An area that lost its machine too doesn't hold for its points. If the list before a merged one is lost, only one scheduler has the alarm | Reading |
+| Gateway | A wiped area forgets its master if the registry was restored from before that | Reading |
+| Restores | An area that lost its machine too doesn't hold for its points. | Reading |
 | Deliveries | With wrong clocks and `trial = true`, a load left two ties disputed | Seen once |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | Optimiser | On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once. Over four periods with ramps of 3% it didn't recur: two trips were left, and solving each period alone within its neighbours' ramps left the same number. Ipopt wasn't run |

@@ -11,40 +11,15 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | open |
-| [one-fast-replica-undoes-correction](one-fast-replica-undoes-correction.md) | 1 | open |
-| [one-reading-over-restart-idles-stores](one-reading-over-restart-idles-stores.md) | 1 | open |
-| [queued-forecasts-pass-for-one](queued-forecasts-pass-for-one.md) | 1 | open |
-| [queued-readings-are-lost](queued-readings-are-lost.md) | 1 | open |
-| [queued-switch-is-lost](queued-switch-is-lost.md) | 1 | open |
-| [reboot-undoes-meter-correction](reboot-undoes-meter-correction.md) | 1 | open |
-| [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | open |
-| [restored-standby-drops-old-dated-list](restored-standby-drops-old-dated-list.md) | 1 | open |
-| [step-back-undoes-meter-correction](step-back-undoes-meter-correction.md) | 1 | open |
-| [unread-charger-stays-in-doubt](unread-charger-stays-in-doubt.md) | 1 | open |
-| [whole-switch-files-stop-area](whole-switch-files-stop-area.md) | 1 | open |
-| [backup-of-ca-locks-out](backup-of-ca-locks-out.md) | 2 | open |
+| [curves-refuse-calm-night](curves-refuse-calm-night.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
-| [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 2 | open |
-| [lower-ratings-called-renumbering](lower-ratings-called-renumbering.md) | 2 | open |
-| [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | open |
-| [revoked-intermediate-still-trusted](revoked-intermediate-still-trusted.md) | 2 | open |
-| [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | open |
-| [slow-restore-holds-successor](slow-restore-holds-successor.md) | 2 | open |
-| [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | open |
 | [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
-| [late-commit-publishes](late-commit-publishes.md) | 3 | open |
-| [moved-gateway-cant-go-back-to-files](moved-gateway-cant-go-back-to-files.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 3 | open |
-| [reconnection-hides-cut](reconnection-hides-cut.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
-| [restore-disputes-agreed-tie](restore-disputes-agreed-tie.md) | 3 | open |
-| [steady-charge-ages-out](steady-charge-ages-out.md) | 3 | open |
-| [steep-curve-refused-under-error](steep-curve-refused-under-error.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
@@ -62,6 +37,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [backfill-skips-edge-periods](backfill-skips-edge-periods.md) | 1 | fixed |
 | [backup-goes-back](backup-goes-back.md) | 1 | fixed |
 | [backup-keeps-damage](backup-keeps-damage.md) | 1 | fixed |
+| [backup-open-to-all](backup-open-to-all.md) | 1 | fixed |
 | [backup-seals-cut-list](backup-seals-cut-list.md) | 1 | fixed |
 | [backup-strands-last-copy](backup-strands-last-copy.md) | 1 | fixed |
 | [bad-forecast-freezes-fallback](bad-forecast-freezes-fallback.md) | 1 | fixed |
@@ -74,6 +50,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [cgmes-seasonal-ratings-dropped](cgmes-seasonal-ratings-dropped.md) | 1 | fixed |
 | [charger-past-leeway-forgiven](charger-past-leeway-forgiven.md) | 1 | fixed |
 | [check-passes-changed-limits](check-passes-changed-limits.md) | 1 | fixed |
+| [chmod-seals-cut-list](chmod-seals-cut-list.md) | 1 | fixed |
 | [client-forgets-later-members](client-forgets-later-members.md) | 1 | fixed |
 | [clients-drift-into-rehearsal](clients-drift-into-rehearsal.md) | 1 | fixed |
 | [clipped-charger-forgiven](clipped-charger-forgiven.md) | 1 | fixed |
@@ -109,8 +86,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [damaged-pack-replaces-archived](damaged-pack-replaces-archived.md) | 1 | fixed |
 | [damaged-pages-replace-standbys](damaged-pages-replace-standbys.md) | 1 | fixed |
 | [dangling-link-drops-input](dangling-link-drops-input.md) | 1 | fixed |
+| [dated-switch-counts-now](dated-switch-counts-now.md) | 1 | fixed |
 | [dead-bus-shown-live](dead-bus-shown-live.md) | 1 | fixed |
 | [dead-link-overrules-later-row](dead-link-overrules-later-row.md) | 1 | fixed |
+| [deaf-area-loses-switch](deaf-area-loses-switch.md) | 1 | fixed |
 | [dear-area-spoils-all](dear-area-spoils-all.md) | 1 | fixed |
 | [dear-generator-no-schedule](dear-generator-no-schedule.md) | 1 | fixed |
 | [declare-repeat-acked](declare-repeat-acked.md) | 1 | fixed |
@@ -130,6 +109,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [enrol-swaps-terms](enrol-swaps-terms.md) | 1 | fixed |
 | [error-passes-exchange-limit](error-passes-exchange-limit.md) | 1 | fixed |
 | [error-refuses-mesh](error-refuses-mesh.md) | 1 | fixed |
+| [expired-master-resumes](expired-master-resumes.md) | 1 | fixed |
 | [export-over-restart-drops-correction](export-over-restart-drops-correction.md) | 1 | fixed |
 | [failed-log-line-blinds-area](failed-log-line-blinds-area.md) | 1 | fixed |
 | [failed-read-never-retried](failed-read-never-retried.md) | 1 | fixed |
@@ -166,6 +146,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [generator-out-no-schedule](generator-out-no-schedule.md) | 1 | fixed |
 | [going-back-forgets-open-breaker](going-back-forgets-open-breaker.md) | 1 | fixed |
 | [going-back-forgets-tie](going-back-forgets-tie.md) | 1 | fixed |
+| [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | ended |
 | [grown-cluster-forks](grown-cluster-forks.md) | 1 | fixed |
 | [grown-from-one-rolls-back](grown-from-one-rolls-back.md) | 1 | fixed |
 | [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | fixed |
@@ -204,12 +185,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [late-reading-unpays-own-period](late-reading-unpays-own-period.md) | 1 | fixed |
 | [late-retry-outranks-newer](late-retry-outranks-newer.md) | 1 | fixed |
 | [late-switch-hides-neighbours-orders](late-switch-hides-neighbours-orders.md) | 1 | fixed |
+| [later-outputs-starve-summaries](later-outputs-starve-summaries.md) | 1 | fixed |
 | [later-period-withdraws-first](later-period-withdraws-first.md) | 1 | fixed |
 | [leader-clock-denies-all](leader-clock-denies-all.md) | 1 | fixed |
 | [leap-readings-block-going-back](leap-readings-block-going-back.md) | 1 | fixed |
 | [leap-schedule-outlives-skip](leap-schedule-outlives-skip.md) | 1 | fixed |
 | [less-load-fails-schedule](less-load-fails-schedule.md) | 1 | fixed |
 | [line-drop-compensation](line-drop-compensation.md) | 1 | fixed |
+| [linked-switch-is-lost](linked-switch-is-lost.md) | 1 | fixed |
 | [listed-regulator-loses-compensation](listed-regulator-loses-compensation.md) | 1 | fixed |
 | [listed-trial-lets-empty-replica-vote](listed-trial-lets-empty-replica-vote.md) | 1 | fixed |
 | [load-widens-substation-hunt](load-widens-substation-hunt.md) | 1 | fixed |
@@ -251,6 +234,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [next-backup-ends-way-back](next-backup-ends-way-back.md) | 1 | fixed |
 | [next-forecast-skips-closed-cycle](next-forecast-skips-closed-cycle.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
+| [no-rate-a-hides-overload](no-rate-a-hides-overload.md) | 1 | fixed |
 | [numbered-name-taken-for-row](numbered-name-taken-for-row.md) | 1 | fixed |
 | [old-backup-outranks-newer-inputs](old-backup-outranks-newer-inputs.md) | 1 | fixed |
 | [old-dated-delivery-lost-at-takeover](old-dated-delivery-lost-at-takeover.md) | 1 | fixed |
@@ -262,7 +246,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [old-star-taps-overrated](old-star-taps-overrated.md) | 1 | fixed |
 | [old-state-revives-old-forecast](old-state-revives-old-forecast.md) | 1 | fixed |
 | [old-summary-refused](old-summary-refused.md) | 1 | fixed |
+| [one-fast-replica-undoes-correction](one-fast-replica-undoes-correction.md) | 1 | fixed |
 | [one-link-skips-all](one-link-skips-all.md) | 1 | fixed |
+| [one-reading-over-restart-idles-stores](one-reading-over-restart-idles-stores.md) | 1 | fixed |
 | [one-rehearsal-disk-erases-live](one-rehearsal-disk-erases-live.md) | 1 | fixed |
 | [one-store-overloads-grid](one-store-overloads-grid.md) | 1 | fixed |
 | [one-summary-stops-all](one-summary-stops-all.md) | 1 | fixed |
@@ -270,6 +256,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [operator-reads-grid-figures](operator-reads-grid-figures.md) | 1 | fixed |
 | [other-end-overrules-open-row](other-end-overrules-open-row.md) | 1 | fixed |
 | [other-gateway-ends-wiped-hold](other-gateway-ends-wiped-hold.md) | 1 | fixed |
+| [out-of-service-column-ignored](out-of-service-column-ignored.md) | 1 | fixed |
 | [outage-before-gate-drops-security](outage-before-gate-drops-security.md) | 1 | fixed |
 | [outage-day-gets-no-schedule](outage-day-gets-no-schedule.md) | 1 | fixed |
 | [outage-hides-dead-area](outage-hides-dead-area.md) | 1 | fixed |
@@ -292,6 +279,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [paused-gateway-recloses-breaker](paused-gateway-recloses-breaker.md) | 1 | fixed |
 | [percent-share-clipped](percent-share-clipped.md) | 1 | fixed |
 | [photovoltaic-taken-as-firm](photovoltaic-taken-as-firm.md) | 1 | fixed |
+| [plan-burns-fuel-for-sun](plan-burns-fuel-for-sun.md) | 1 | fixed |
 | [plant-below-least-fails-schedule](plant-below-least-fails-schedule.md) | 1 | fixed |
 | [polishing-overstates-bound](polishing-overstates-bound.md) | 1 | fixed |
 | [power-cut-blanks-saved-switches](power-cut-blanks-saved-switches.md) | 1 | fixed |
@@ -302,6 +290,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [proof-in-neither-archive](proof-in-neither-archive.md) | 1 | fixed |
 | [pruning-takes-new-proofs-pages](pruning-takes-new-proofs-pages.md) | 1 | fixed |
 | [queued-forecast-takes-later-unit](queued-forecast-takes-later-unit.md) | 1 | fixed |
+| [queued-forecasts-pass-for-one](queued-forecasts-pass-for-one.md) | 1 | fixed |
+| [queued-readings-are-lost](queued-readings-are-lost.md) | 1 | fixed |
+| [queued-switch-is-lost](queued-switch-is-lost.md) | 1 | fixed |
 | [quick-forecasts-withdraw-outputs](quick-forecasts-withdraw-outputs.md) | 1 | fixed |
 | [raw-admittance-load-turned-round](raw-admittance-load-turned-round.md) | 1 | fixed |
 | [raw-classic-link-q-made-up](raw-classic-link-q-made-up.md) | 1 | fixed |
@@ -314,6 +305,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [raw-vsc-end-off-still-carries](raw-vsc-end-off-still-carries.md) | 1 | fixed |
 | [read-only-folder-forgets-tie](read-only-folder-forgets-tie.md) | 1 | fixed |
 | [readded-tie-replays-switch](readded-tie-replays-switch.md) | 1 | fixed |
+| [reboot-undoes-meter-correction](reboot-undoes-meter-correction.md) | 1 | fixed |
 | [reconversion-moves-areas](reconversion-moves-areas.md) | 1 | fixed |
 | [reconverted-case-called-lost-ratings](reconverted-case-called-lost-ratings.md) | 1 | fixed |
 | [refill-passes-damaged-store](refill-passes-damaged-store.md) | 1 | fixed |
@@ -336,6 +328,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [repeated-row-dies-with-restart](repeated-row-dies-with-restart.md) | 1 | fixed |
 | [repeated-row-dies-with-standby](repeated-row-dies-with-standby.md) | 1 | fixed |
 | [replaced-cluster-strands-clients](replaced-cluster-strands-clients.md) | 1 | fixed |
+| [replaced-folder-goes-unread](replaced-folder-goes-unread.md) | 1 | fixed |
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
 | [replaced-twin-counts-again](replaced-twin-counts-again.md) | 1 | fixed |
 | [replica-signs-into-pair](replica-signs-into-pair.md) | 1 | fixed |
@@ -349,6 +342,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-loses-reclosing](restart-loses-reclosing.md) | 1 | fixed |
 | [restart-loses-tie-move-back](restart-loses-tie-move-back.md) | 1 | fixed |
 | [restart-moves-right-outputs](restart-moves-right-outputs.md) | 1 | fixed |
+| [restart-over-roll-holds](restart-over-roll-holds.md) | 1 | fixed |
 | [restart-passes-on-stale-booking](restart-passes-on-stale-booking.md) | 1 | fixed |
 | [restart-revives-older-charge](restart-revives-older-charge.md) | 1 | fixed |
 | [restart-seals-cut-list](restart-seals-cut-list.md) | 1 | fixed |
@@ -369,6 +363,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restored-pair-ignores-landmark](restored-pair-ignores-landmark.md) | 1 | fixed |
 | [restored-pair-runs-on-stale-list](restored-pair-runs-on-stale-list.md) | 1 | fixed |
 | [restored-standby-confirms-old-tie](restored-standby-confirms-old-tie.md) | 1 | fixed |
+| [restored-standby-drops-old-dated-list](restored-standby-drops-old-dated-list.md) | 1 | fixed |
 | [restored-tie-misleads-neighbour](restored-tie-misleads-neighbour.md) | 1 | fixed |
 | [retired-replica-signs-renewals](retired-replica-signs-renewals.md) | 1 | fixed |
 | [retirement-drops-last-readings](retirement-drops-last-readings.md) | 1 | fixed |
@@ -434,6 +429,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [standby-loses-newer-input](standby-loses-newer-input.md) | 1 | fixed |
 | [standby-takes-cut-list](standby-takes-cut-list.md) | 1 | fixed |
 | [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
+| [stated-error-overloads-grid](stated-error-overloads-grid.md) | 1 | fixed |
+| [step-back-undoes-meter-correction](step-back-undoes-meter-correction.md) | 1 | fixed |
 | [stolen-key-renews-itself](stolen-key-renews-itself.md) | 1 | fixed |
 | [stopped-chp-gives-reactive-power](stopped-chp-gives-reactive-power.md) | 1 | fixed |
 | [stopped-copy-loses-old-dated-file](stopped-copy-loses-old-dated-file.md) | 1 | fixed |
@@ -444,6 +441,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [successor-misses-point](successor-misses-point.md) | 1 | fixed |
 | [successor-undoes-fallback-correction](successor-undoes-fallback-correction.md) | 1 | fixed |
 | [successor-undoes-meter-correction](successor-undoes-meter-correction.md) | 1 | fixed |
+| [sunnier-rooftops-overload](sunnier-rooftops-overload.md) | 1 | fixed |
 | [survivor-serves-abandoned-history](survivor-serves-abandoned-history.md) | 1 | fixed |
 | [switch-taken-for-known](switch-taken-for-known.md) | 1 | fixed |
 | [switch-waits-for-verification](switch-waits-for-verification.md) | 1 | fixed |
@@ -481,6 +479,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unlike-controllers-run-apart](unlike-controllers-run-apart.md) | 1 | fixed |
 | [unlisted-area-hides-overload](unlisted-area-hides-overload.md) | 1 | fixed |
 | [unreachable-leader](unreachable-leader.md) | 1 | fixed |
+| [unread-charger-stays-in-doubt](unread-charger-stays-in-doubt.md) | 1 | fixed |
 | [unread-page-is-pruned](unread-page-is-pruned.md) | 1 | fixed |
 | [unread-replies-fill-replica](unread-replies-fill-replica.md) | 1 | fixed |
 | [unreadable-delivery-overwritten](unreadable-delivery-overwritten.md) | 1 | fixed |
@@ -498,6 +497,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [volt-watt](volt-watt.md) | 1 | fixed |
 | [waiting-standby-misses-deadline](waiting-standby-misses-deadline.md) | 1 | fixed |
 | [watt-series-skews-responses](watt-series-skews-responses.md) | 1 | fixed |
+| [whole-switch-files-stop-area](whole-switch-files-stop-area.md) | 1 | fixed |
 | [wide-surplus-unproven](wide-surplus-unproven.md) | 1 | fixed |
 | [wipe-forgets-open-breaker](wipe-forgets-open-breaker.md) | 1 | fixed |
 | [wipe-forgets-removed-tie](wipe-forgets-removed-tie.md) | 1 | fixed |
@@ -507,6 +507,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [wiped-while-running](wiped-while-running.md) | 1 | fixed |
 | [withheld-outputs-booked-as-followed](withheld-outputs-booked-as-followed.md) | 1 | fixed |
 | [wrong-clock-start-skips-cycles](wrong-clock-start-skips-cycles.md) | 1 | fixed |
+| [zero-forecast-outranks-meter](zero-forecast-outranks-meter.md) | 1 | fixed |
 | [zeroed-record-denied](zeroed-record-denied.md) | 1 | fixed |
 | [zeroed-record-never-mended](zeroed-record-never-mended.md) | 1 | fixed |
 | [abandoned-proof-displaces-right-one](abandoned-proof-displaces-right-one.md) | 2 | fixed |
@@ -528,7 +529,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [audit-locks-out-old-area](audit-locks-out-old-area.md) | 2 | fixed |
 | [backup-cannot-go-back](backup-cannot-go-back.md) | 2 | fixed |
 | [backup-drops-last-meter-rows](backup-drops-last-meter-rows.md) | 2 | fixed |
+| [backup-of-ca-locks-out](backup-of-ca-locks-out.md) | 2 | fixed |
 | [backup-takes-other-cluster](backup-takes-other-cluster.md) | 2 | fixed |
+| [bad-answer-floods-source](bad-answer-floods-source.md) | 2 | fixed |
 | [bad-sector-stops-all](bad-sector-stops-all.md) | 2 | fixed |
 | [bad-sector-stops-standbys-archive](bad-sector-stops-standbys-archive.md) | 2 | fixed |
 | [band-ends-move-charge](band-ends-move-charge.md) | 2 | fixed |
@@ -537,6 +540,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [broken-row-taken-for-title](broken-row-taken-for-title.md) | 2 | fixed |
 | [busbar-change-called-renumbering](busbar-change-called-renumbering.md) | 2 | fixed |
 | [buyer-reads-sellers-payments](buyer-reads-sellers-payments.md) | 2 | fixed |
+| [calm-night-forces-full-q](calm-night-forces-full-q.md) | 2 | fixed |
 | [capacitor-behind-pole-transformer](capacitor-behind-pole-transformer.md) | 2 | fixed |
 | [capacitor-refused](capacitor-refused.md) | 2 | fixed |
 | [certified-exchange-refused-for-tap-step](certified-exchange-refused-for-tap-step.md) | 2 | fixed |
@@ -550,11 +554,15 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [console-revoked-false-alarms](console-revoked-false-alarms.md) | 2 | fixed |
 | [converted-dc-line-runs-one-way](converted-dc-line-runs-one-way.md) | 2 | fixed |
 | [correction-accepted-and-dropped](correction-accepted-and-dropped.md) | 2 | fixed |
+| [correction-waits-for-backlog](correction-waits-for-backlog.md) | 2 | fixed |
+| [corrections-wait-ever-longer](corrections-wait-ever-longer.md) | 2 | fixed |
 | [cost-hides-a-penalty](cost-hides-a-penalty.md) | 2 | fixed |
 | [cost-jumps-with-penalties](cost-jumps-with-penalties.md) | 2 | fixed |
 | [costs-comma-cuts-price](costs-comma-cuts-price.md) | 2 | fixed |
 | [coupler-out-overload](coupler-out-overload.md) | 2 | fixed |
 | [covered-charge-false-outer](covered-charge-false-outer.md) | 2 | fixed |
+| [curves-leave-no-room](curves-leave-no-room.md) | 2 | fixed |
+| [curves-slow-refusal](curves-slow-refusal.md) | 2 | fixed |
 | [cut-off-fills-own-disk](cut-off-fills-own-disk.md) | 2 | fixed |
 | [damaged-page-lets-backup-go-back](damaged-page-lets-backup-go-back.md) | 2 | fixed |
 | [damaged-page-reused](damaged-page-reused.md) | 2 | fixed |
@@ -578,6 +586,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [events-miss-last-withdrawal](events-miss-last-withdrawal.md) | 2 | fixed |
 | [explain-ignores-config](explain-ignores-config.md) | 2 | fixed |
 | [explain-misses-fallback](explain-misses-fallback.md) | 2 | fixed |
+| [export-differs-from-screen](export-differs-from-screen.md) | 2 | fixed |
 | [export-limit-empties-set](export-limit-empties-set.md) | 2 | fixed |
 | [export-limit-refuses-curve-plant](export-limit-refuses-curve-plant.md) | 2 | fixed |
 | [failed-renewals-revoke-good-one](failed-renewals-revoke-good-one.md) | 2 | fixed |
@@ -657,6 +666,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | fixed |
 | [last-date-crashes-both-schedulers](last-date-crashes-both-schedulers.md) | 2 | fixed |
 | [last-quarter-kills-all](last-quarter-kills-all.md) | 2 | fixed |
+| [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 2 | fixed |
 | [late-change-of-members](late-change-of-members.md) | 2 | fixed |
 | [late-close-overtakes-delay](late-close-overtakes-delay.md) | 2 | fixed |
 | [late-news-clamped](late-news-clamped.md) | 2 | fixed |
@@ -674,6 +684,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [live-files-gone-drops-outages](live-files-gone-drops-outages.md) | 2 | fixed |
 | [live-wipe-never-recovers](live-wipe-never-recovers.md) | 2 | fixed |
 | [load-error-refuses-area](load-error-refuses-area.md) | 2 | fixed |
+| [locked-bucket-takes-nothing](locked-bucket-takes-nothing.md) | 2 | fixed |
 | [lone-future-meter-row-taken](lone-future-meter-row-taken.md) | 2 | fixed |
 | [lone-moved-replica-is-forgotten](lone-moved-replica-is-forgotten.md) | 2 | fixed |
 | [lone-vsc-station-dropped](lone-vsc-station-dropped.md) | 2 | fixed |
@@ -690,6 +701,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [lost-payload-and-dead-replica](lost-payload-and-dead-replica.md) | 2 | fixed |
 | [lost-state-drops-running-silently](lost-state-drops-running-silently.md) | 2 | fixed |
 | [lost-tap-changer-keeps-supply](lost-tap-changer-keeps-supply.md) | 2 | fixed |
+| [lower-ratings-called-renumbering](lower-ratings-called-renumbering.md) | 2 | fixed |
 | [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
 | [magnetising-overload](magnetising-overload.md) | 2 | fixed |
 | [margin-shown-as-savings](margin-shown-as-savings.md) | 2 | fixed |
@@ -705,6 +717,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [mistyped-tie-is-for-ever](mistyped-tie-is-for-ever.md) | 2 | fixed |
 | [mvar-reported-as-mw](mvar-reported-as-mw.md) | 2 | fixed |
 | [named-source-dialled-in-clear](named-source-dialled-in-clear.md) | 2 | fixed |
+| [narrow-supplies-slow-solve](narrow-supplies-slow-solve.md) | 2 | fixed |
 | [narrow-uplink-never-saves](narrow-uplink-never-saves.md) | 2 | fixed |
 | [nearest-safe-is-far](nearest-safe-is-far.md) | 2 | fixed |
 | [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 2 | fixed |
@@ -731,6 +744,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [outvoted-clock-lifts-deadline](outvoted-clock-lifts-deadline.md) | 2 | fixed |
 | [overloaded-day-outlasts-deadline](overloaded-day-outlasts-deadline.md) | 2 | fixed |
 | [override-holds-running-neighbours](override-holds-running-neighbours.md) | 2 | fixed |
+| [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | an upgrade step |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
 | [paused-scheduler-publishes-late](paused-scheduler-publishes-late.md) | 2 | fixed |
 | [peak-between-samples-missed](peak-between-samples-missed.md) | 2 | fixed |
@@ -760,8 +774,10 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [raw-emergency-rating-dropped](raw-emergency-rating-dropped.md) | 2 | fixed |
 | [raw-link-to-dead-bus-carries](raw-link-to-dead-bus-carries.md) | 2 | fixed |
 | [raw-plant-told-to-absorb](raw-plant-told-to-absorb.md) | 2 | fixed |
+| [raw-records-after-end-ignored](raw-records-after-end-ignored.md) | 2 | fixed |
 | [reactive-study-ignores-capability-curve](reactive-study-ignores-capability-curve.md) | 2 | fixed |
 | [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
+| [reading-discards-coarse-summary](reading-discards-coarse-summary.md) | 2 | fixed |
 | [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
 | [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | fixed |
@@ -805,12 +821,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [returning-unit-false-ramp-violation](returning-unit-false-ramp-violation.md) | 2 | fixed |
 | [revoke-half-done-in-upgrade](revoke-half-done-in-upgrade.md) | 2 | fixed |
 | [revoke-needs-a-record](revoke-needs-a-record.md) | 2 | fixed |
+| [revoked-intermediate-still-trusted](revoked-intermediate-still-trusted.md) | 2 | fixed |
 | [revoked-replica-kept-too-long](revoked-replica-kept-too-long.md) | 2 | fixed |
 | [right-clock-keeps-old-correction](right-clock-keeps-old-correction.md) | 2 | fixed |
 | [rigid-line-collapses-period](rigid-line-collapses-period.md) | 2 | fixed |
 | [ring-turns-shortfall-into-q](ring-turns-shortfall-into-q.md) | 2 | fixed |
 | [rolling-restart-blocks-correction](rolling-restart-blocks-correction.md) | 2 | fixed |
 | [rolling-restart-hides-dead-area](rolling-restart-hides-dead-area.md) | 2 | fixed |
+| [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | an upgrade step |
 | [saved-evidence-hides-areas](saved-evidence-hides-areas.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
 | [scheduler-restart-drops-outage](scheduler-restart-drops-outage.md) | 2 | fixed |
@@ -824,12 +842,15 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [skip-has-no-limit](skip-has-no-limit.md) | 2 | fixed |
 | [skip-orphans-readings](skip-orphans-readings.md) | 2 | fixed |
 | [skipped-cycle-shown-full](skipped-cycle-shown-full.md) | 2 | fixed |
+| [skipped-period-paid-from-leap](skipped-period-paid-from-leap.md) | 2 | fixed |
 | [slight-sag-no-schedule](slight-sag-no-schedule.md) | 2 | fixed |
 | [slow-aim-leaves-other-unguarded](slow-aim-leaves-other-unguarded.md) | 2 | fixed |
 | [slow-clock-blocks-power-up](slow-clock-blocks-power-up.md) | 2 | fixed |
 | [slow-clock-restart-idles-batteries](slow-clock-restart-idles-batteries.md) | 2 | fixed |
 | [slow-clock-skips](slow-clock-skips.md) | 2 | fixed |
 | [slow-file-server-idles-batteries](slow-file-server-idles-batteries.md) | 2 | fixed |
+| [slow-leader-forgets-silence](slow-leader-forgets-silence.md) | 2 | fixed |
+| [slow-restore-holds-successor](slow-restore-holds-successor.md) | 2 | fixed |
 | [slow-start-lifts-deadline](slow-start-lifts-deadline.md) | 2 | fixed |
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
@@ -853,6 +874,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stated-connection-limits-block-summary](stated-connection-limits-block-summary.md) | 2 | fixed |
 | [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
 | [statements-page-claims-fresh](statements-page-claims-fresh.md) | 2 | fixed |
+| [statements-page-never-old](statements-page-never-old.md) | 2 | fixed |
 | [status-revives-dead-scheduler](status-revives-dead-scheduler.md) | 2 | fixed |
 | [still-star-taps-counted-on](still-star-taps-counted-on.md) | 2 | fixed |
 | [stopped-dear](stopped-dear.md) | 2 | fixed |
@@ -860,12 +882,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stuck-meter-never-refused](stuck-meter-never-refused.md) | 2 | fixed |
 | [stuck-outputs-still-served](stuck-outputs-still-served.md) | 2 | fixed |
 | [stuck-reader-blinds-area](stuck-reader-blinds-area.md) | 2 | fixed |
+| [study-blames-old-congestion](study-blames-old-congestion.md) | 2 | fixed |
 | [study-takes-later-limits](study-takes-later-limits.md) | 2 | fixed |
 | [submit-outruns-enrolment](submit-outruns-enrolment.md) | 2 | fixed |
 | [surplus-no-schedule](surplus-no-schedule.md) | 2 | fixed |
 | [switching-drops-charging](switching-drops-charging.md) | 2 | fixed |
 | [takeover-forgets-failed-period](takeover-forgets-failed-period.md) | 2 | fixed |
 | [tap-range-refuses-area](tap-range-refuses-area.md) | 2 | fixed |
+| [tap-range-refuses-light-load](tap-range-refuses-light-load.md) | 2 | fixed |
 | [tap-step-judged-without-error](tap-step-judged-without-error.md) | 2 | fixed |
 | [tap-step-refuses-ordinary-day](tap-step-refuses-ordinary-day.md) | 2 | fixed |
 | [tap-step-wider-than-band](tap-step-wider-than-band.md) | 2 | fixed |
@@ -877,6 +901,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [timeline-drops-events](timeline-drops-events.md) | 2 | fixed |
 | [tiny-revision-waives-room](tiny-revision-waives-room.md) | 2 | fixed |
 | [tolerant-set-is-a-stump](tolerant-set-is-a-stump.md) | 2 | fixed |
+| [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | fixed |
 | [two-puts-both-accepted](two-puts-both-accepted.md) | 2 | fixed |
 | [tx-dc-line-backwards](tx-dc-line-backwards.md) | 2 | fixed |
 | [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
@@ -928,6 +953,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
 | [console-leaves-things-unsaid](console-leaves-things-unsaid.md) | 3 | fixed |
 | [console-refuses-metrics](console-refuses-metrics.md) | 3 | fixed |
+| [console-says-what-is-not-so](console-says-what-is-not-so.md) | 3 | fixed |
 | [converter-ends-in-traceback](converter-ends-in-traceback.md) | 3 | fixed |
 | [costs-from-spreadsheet-refused](costs-from-spreadsheet-refused.md) | 3 | fixed |
 | [coverage-fell](coverage-fell.md) | 3 | fixed |
@@ -1002,6 +1028,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [large-equivalent-refused](large-equivalent-refused.md) | 3 | fixed |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
 | [last-tap-refuses-middling-load](last-tap-refuses-middling-load.md) | 3 | fixed |
+| [late-commit-publishes](late-commit-publishes.md) | 3 | a limit |
 | [leap-switch-outranks-later-switch](leap-switch-outranks-later-switch.md) | 3 | fixed |
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | fixed |
 | [little-play-refused](little-play-refused.md) | 3 | fixed |
@@ -1018,6 +1045,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [meter-chart-invents-plan](meter-chart-invents-plan.md) | 3 | fixed |
 | [minority-side-area-stays-healthy](minority-side-area-stays-healthy.md) | 3 | fixed |
 | [missed-setpoint-never-told](missed-setpoint-never-told.md) | 3 | fixed |
+| [moved-gateway-cant-go-back-to-files](moved-gateway-cant-go-back-to-files.md) | 3 | fixed |
 | [new-area-page-reads-all-history](new-area-page-reads-all-history.md) | 3 | fixed |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | fixed |
 | [new-store-called-damaged](new-store-called-damaged.md) | 3 | fixed |
@@ -1033,6 +1061,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [older-forecast-replaces-kept-rows](older-forecast-replaces-kept-rows.md) | 3 | fixed |
 | [one-error-refused](one-error-refused.md) | 3 | fixed |
 | [orders-use-up-refreezes](orders-use-up-refreezes.md) | 3 | fixed |
+| [others-events-crowd-alarms](others-events-crowd-alarms.md) | 3 | fixed |
 | [outage-bares-rising-load](outage-bares-rising-load.md) | 3 | fixed |
 | [outsiders-landmark-blocks-power-up](outsiders-landmark-blocks-power-up.md) | 3 | fixed |
 | [overload-alarm-hidden](overload-alarm-hidden.md) | 3 | fixed |
@@ -1049,6 +1078,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [quick-readings-starve-summary](quick-readings-starve-summary.md) | 3 | fixed |
 | [quoted-row-taken-for-title](quoted-row-taken-for-title.md) | 3 | fixed |
 | [raised-penalties-inflate-savings](raised-penalties-inflate-savings.md) | 3 | fixed |
+| [reconnection-hides-cut](reconnection-hides-cut.md) | 3 | fixed |
 | [referee-crashes-on-stores](referee-crashes-on-stores.md) | 3 | fixed |
 | [referee-leaves-set](referee-leaves-set.md) | 3 | fixed |
 | [refused-file-no-alarm](refused-file-no-alarm.md) | 3 | fixed |
@@ -1067,6 +1097,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
 | [restart-sends-growing-file-twice](restart-sends-growing-file-twice.md) | 3 | fixed |
 | [restated-row-unverifiable](restated-row-unverifiable.md) | 3 | fixed |
+| [restore-disputes-agreed-tie](restore-disputes-agreed-tie.md) | 3 | fixed |
 | [restored-registry-strands-switch](restored-registry-strands-switch.md) | 3 | fixed |
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
 | [rolled-back-archive-store-gets-no-pages](rolled-back-archive-store-gets-no-pages.md) | 3 | fixed |
@@ -1093,7 +1124,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [standby-holds-for-new-tie](standby-holds-for-new-tie.md) | 3 | fixed |
 | [statement-ignores-named-zone](statement-ignores-named-zone.md) | 3 | fixed |
 | [status-buries-live-schedulers](status-buries-live-schedulers.md) | 3 | fixed |
+| [steady-charge-ages-out](steady-charge-ages-out.md) | 3 | fixed |
 | [steady-value-stops-meter](steady-value-stops-meter.md) | 3 | fixed |
+| [steep-curve-refused-under-error](steep-curve-refused-under-error.md) | 3 | fixed |
 | [step-before-first-contact-ages-inputs](step-before-first-contact-ages-inputs.md) | 3 | fixed |
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
 | [store-outage-ends-backups-pruning](store-outage-ends-backups-pruning.md) | 3 | fixed |
@@ -1136,3 +1169,4 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [wind-curve-loses-all-q](wind-curve-loses-all-q.md) | 3 | fixed |
 | [wiped-replica-exits-once](wiped-replica-exits-once.md) | 3 | fixed |
 | [wiped-while-comparing-clocks](wiped-while-comparing-clocks.md) | 3 | fixed |
+| [zero-plant-called-generous](zero-plant-called-generous.md) | 3 | fixed |
