@@ -42,7 +42,7 @@ A numbered meter file may now have only old rows, as a correction or a backlog d
 
 A store's reading is ordered by its own date. Before, it was ordered by that date cut back to its arrival, which is a clock. The cut date still says from when outputs count against it.
 
-The gateway's readings were files too, marked by a digest in their header. They are now entries of the journal, so a busy gateway writes no documents.
+The gateway's readings were files too, marked by a digest in their header. They are now entries of the journal, so a busy gateway writes no documents. At first they were only there, and an area that lost its `state` while the source was cut off had no summary. So the last ones are also copied to the input folder.
 
 ## A slow disk
 

@@ -170,10 +170,17 @@ impl Station {
                         self.meter_log.add_samples(rows);
                     }
                 }
+                let is_sample =
+                    |it: &Entry| matches!(it, Entry::MeterSamples(..) | Entry::ChargeSamples(_));
+                let has_samples = entries.iter().any(is_sample);
                 let saved = lock(&self.journal).save(&*self.around.disk, entries, &record);
                 self.post
                     .send(Event::Saved(saved.map_err(|it| it.to_string())));
                 self.past.note_orders(&record);
+                // The journal has them, so a failure or a slow disk only leaves the copy to the next.
+                if has_samples && let Ok(_turn) = self.copying_samples.try_lock() {
+                    record.samples.save_copy(&**self.kept.disk()).ok();
+                }
             }
             Job::JudgeAgain => self.judge(),
             Job::AskTime | Job::Switch(_) => unreachable!("it needs the registry"),

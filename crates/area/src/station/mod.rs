@@ -136,6 +136,8 @@ pub struct Station {
     past: past::Keeper,
     /// Held while output files are replaced.
     is_stopped: Mutex<bool>,
+    /// Held while a gateway's readings are copied to the input folder.
+    copying_samples: Mutex<()>,
     solver: Arc<Solver>,
     /// The day that the agent was given last, and when its gate is due.
     studied: watch::Sender<Option<(Case, Option<jiff::Timestamp>)>>,

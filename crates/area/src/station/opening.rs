@@ -42,6 +42,7 @@ impl Found {
         let boot = around.other.as_ref().map(|_| around.boot.clone());
         let journal = Journal::in_folder(&config.state, &outputs, boot);
         let (mut record, is_behind) = journal.load(&*around.disk);
+        record.samples.take_copy(folder);
         let (mut first, mut is_upgraded) = (First::default(), false);
         if !holdings.has_begun() {
             first = intake::read_first(folder, config, around);
@@ -145,6 +146,7 @@ impl Station {
             outputs: outputs_folder(config),
             seal: found.seal,
             is_stopped: Mutex::default(),
+            copying_samples: Mutex::default(),
             solver: solver.into(),
             studied: watch::Sender::default(),
             metered: watch::Sender::default(),

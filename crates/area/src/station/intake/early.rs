@@ -81,6 +81,10 @@ impl Station {
             };
             self.check_file(&name.file).ok()?;
             holdings.digests(&name).is_empty().then_some(())?;
+            // A marker that is older than its document may vouch for an upload that is under way.
+            let [written, marked] =
+                ["", MARKER].map(|it| folder.modified(&format!("{entry}{it}")).ok());
+            (written <= marked).then_some(())?;
             check_size(&name.file, folder.length(entry).ok()??).ok()?;
             Some(Document::new(
                 name,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use crate::station::inputs::CHARGE;
-use crate::station::inputs::charge::{Charges, Reading, Rows, in_future};
+use crate::station::inputs::charge::{Charges, Reading, in_future};
 
 /// How far a gauge's clock may be ahead of the area's.
 pub const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
@@ -86,8 +86,13 @@ impl Gauges {
         self.came.get(id).copied()
     }
 
-    pub fn take(&mut self, rows: &Rows, source: Source, came: Timestamp) {
-        for (id, row) in &rows.by_store {
+    pub fn take<'a>(
+        &mut self,
+        rows: impl IntoIterator<Item = (&'a String, &'a Reading)>,
+        source: Source,
+        came: Timestamp,
+    ) {
+        for (id, row) in rows {
             let Ok((dated, mwh)) = *row else { continue };
             if self.is_barred(id, (dated, mwh)) {
                 continue;

@@ -42,7 +42,7 @@ impl State {
         let samples = &self.record.samples;
         let came: Timestamp = match file {
             METER => samples.meter?.1,
-            CHARGE => samples.charges.values().map(|it| it.1).max()?,
+            CHARGE => samples.charges_came()?,
             _ => return None,
         };
         Some(self.time().duration_since(came).unsigned_abs())

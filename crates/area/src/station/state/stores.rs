@@ -100,16 +100,21 @@ impl State {
                 Undated::Documents(charges) => charges,
                 Undated::Samples(rows, came) => {
                     gauges.tidy(&last, now);
-                    gauges.take(rows, Source::Gateway, then(*came));
+                    gauges.take(&rows.by_store, Source::Gateway, then(*came));
                     continue;
                 }
             };
             gauges.tidy(charges, now);
+            // A start may have found samples that the record had lost.
+            let is_first = last.stores.iter().next().is_none();
+            for (id, (row, came)) in self.record.samples.charges.iter().filter(|_| is_first) {
+                gauges.take([(id, row)], Source::Gateway, now.min(*came));
+            }
             for Delivered { id, sighting, rows } in charges.beyond(&last) {
                 // It may have waited through a stop, or at the other copy.
                 let waited = Some(sighting.first_age()).filter(|it| *it > TOLERANCE.unsigned_abs());
                 let came = gauges.date(id, then(sighting.at.steady) - waited.unwrap_or_default());
-                gauges.take(rows, id.name.revision.into(), came);
+                gauges.take(&rows.by_store, id.name.revision.into(), came);
             }
             last = charges.clone();
         }

@@ -217,7 +217,11 @@ fn a_list_counts_though_the_disk_keeps_it_from_being_kept() {
     let path = |name| rig.folder.path().join(name);
     fs::create_dir(path("kept/draft")).unwrap();
     fs::write(path("outages@2.csv"), "id\nfarm").unwrap();
-    fs::write(path("outages@2.csv.ready"), "").unwrap();
+    let marker = fs::File::create(path("outages@2.csv.ready")).unwrap();
+    marker.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    finish(rig.station.read_early(true));
+    assert!(rig.in_force().value.as_ref().unwrap().outages.is_empty());
+    marker.set_modified(SystemTime::now()).unwrap();
     finish(rig.station.read_early(true));
     for _ in 0..2 {
         take_in(&rig.station);
@@ -282,7 +286,7 @@ fn so_is_one_whose_forecast_rolls_on() {
 }
 
 #[test]
-fn a_gateways_readings_outlast_a_restart_and_lose_to_a_numbered_row_of_their_date() {
+fn a_gateways_readings_outlast_the_state_and_lose_to_a_numbered_row_of_their_date() {
     let mut plant = Plant::new([1.0; 2], [0.0; 2]);
     plant.run_unwatched(at(0, -5.0));
     let (now, kept) = (plant.now(), plant.rig.station.kept.holdings());
@@ -302,6 +306,9 @@ fn a_gateways_readings_outlast_a_restart_and_lose_to_a_numbered_row_of_their_dat
         (metered.base[0], plant.believed("a"), plant.believed("b"))
     };
     sample(&plant);
+    plant.restart();
+    assert_eq!(read(&plant), (1.25, Some(0.25), Some(1.0)));
+    plant.lose_state();
     plant.restart();
     assert_eq!(read(&plant), (1.25, Some(0.25), Some(1.0)));
     assert!(

@@ -99,7 +99,11 @@ fn a_charger_whose_reading_is_gone_does_not_count_as_never_read() {
                 plant.edit_devices(VANS, "");
                 plant.add_device(VANS);
             }
-            "damage" => fs::write(plant.rig.folder.path().join("state/journal"), [0]).unwrap(),
+            "damage" => {
+                for file in ["state/journal", ".gateway-readings"] {
+                    fs::write(plant.rig.folder.path().join(file), [0]).unwrap();
+                }
+            }
             _ => plant.set_clock_ahead(0.0),
         }
         for _ in 0..2 {
