@@ -179,6 +179,13 @@ impl Arrivals {
         }
     }
 
+    /// Refuses rows whose last is in another unit, whatever their dates.
+    pub fn admit_size(&self, rows: &MeterRows, inputs: Option<&Inputs>) -> Result<(), String> {
+        rows.values()
+            .next_back()
+            .map_or(Ok(()), |it| check_size(*it, inputs))
+    }
+
     fn by_clock(&self, cause: String) -> String {
         match self.known.cycle {
             None if !cause.ends_with('?') => {
@@ -239,11 +246,7 @@ impl Arrivals {
                 .in_future(rows, start)
                 .unwrap_or(format!("{METER} has no reading")));
         };
-        if inputs.is_some_and(|it| p.abs().max(q.abs()) > it.most_mw()) {
-            return Err(format!(
-                "{METER}: {p} MW and {q} Mvar is far beyond this area's devices: is it in kW?"
-            ));
-        }
+        check_size([p, q], inputs)?;
         Ok((time, [p, q]))
     }
 
@@ -269,6 +272,15 @@ impl Arrivals {
         let last = rows.keys().next_back();
         let last = last.filter(|it| **it > self.latest_reading(rows, start));
         last.map(|time| format!("{METER}: a reading is dated {time}, in the future"))
+    }
+}
+
+fn check_size([p, q]: [f64; 2], inputs: Option<&Inputs>) -> Result<(), String> {
+    match inputs.is_some_and(|it| p.abs().max(q.abs()) > it.most_mw()) {
+        true => Err(format!(
+            "{METER}: {p} MW and {q} Mvar is far beyond this area's devices: is it in kW?"
+        )),
+        false => Ok(()),
     }
 }
 

@@ -385,6 +385,12 @@ impl Judge {
         self.verdicts.get(id).or_else(past)
     }
 
+    /// Whether it is refused, and no higher revision makes up for that.
+    pub fn refuses(&self, id: &Id) -> bool {
+        matches!(self.verdicts.get(id), Some(Verdict::Refused(_)))
+            && (self.current.iter()).any(|it| it.refused.contains_key(&id.name.file))
+    }
+
     pub fn accepted(&self) -> impl Iterator<Item = &Id> {
         let accepted = self.verdicts.iter().filter(|it| *it.1 == Verdict::Accepted);
         accepted.map(|it| it.0)

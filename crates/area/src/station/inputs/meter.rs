@@ -45,7 +45,7 @@ impl Meter {
             let is_first = revision(document) == Revision::FIRST;
             let admit = |rows| match is_first && docket.arrivals.known.cycle.is_none() {
                 // An area may start before its meter does. The rows are judged again before one is declared.
-                true => Ok(rows),
+                true => docket.arrivals.admit_size(&rows, inputs).map(|()| rows),
                 false => docket.arrivals.admit_meter(&rows, inputs).map(|()| rows),
             };
             // The gateway of 0.5.0 marked its files by such a column.

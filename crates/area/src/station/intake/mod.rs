@@ -47,6 +47,8 @@ pub(super) struct Intake {
     plain_meter: Mutex<Option<Revision>>,
     /// Why the first files can't be kept. Nothing could be delivered after them, so the area holds.
     unbegun: Mutex<Option<String>>,
+    /// Held from reading the first files until they are moved, or one that is on its way would seem missing.
+    first_turn: Arc<tokio::sync::Mutex<()>>,
     early: Mutex<early::Early>,
     /// A folder that hangs takes only one thread.
     early_turn: tokio::sync::Mutex<()>,
@@ -75,6 +77,7 @@ impl Intake {
             bench: bench.into(),
             inlet: Inlet::new(kept, Arc::new(answers::Desk(station))),
             has_looked: false.into(),
+            first_turn: Arc::default(),
             early: Mutex::default(),
             early_turn: Default::default(),
             unbegun: Mutex::default(),
@@ -268,8 +271,11 @@ impl Station {
 
     /// Moves the plain files into `kept` once they are valid. Until then they can be mended in place.
     async fn begin(self: &Arc<Self>) -> io::Result<()> {
+        let _turn = self.intake.first_turn.lock().await;
         let read = self.blocking(|it| first::read(&**it.kept.disk(), &it.config, &it.around));
         let first = read.await;
+        // A change that is removing them shows only once it has ended.
+        self.kept.keep(Vec::new()).await?;
         let sorted = self.blocking(move |station| {
             let mut bench = lock(&station.intake.bench);
             // A file that has just been moved is no longer there to be read.
@@ -308,13 +314,22 @@ impl Station {
         if self.kept.holdings().has_begun() || self.may_judge() {
             return Ok(());
         }
+        let turn = self.intake.first_turn.clone().lock_owned().await;
+        if self.kept.holdings().has_begun() {
+            return Ok(());
+        }
         let read = self.blocking(|it| first::read(&**it.kept.disk(), &it.config, &it.around));
-        let documents = read.await.documents;
+        let mut documents = read.await.documents;
+        // What this folder lacks says nothing of the other copy's, so it passes on no mark of that.
+        documents.retain(|it| !it.bytes.is_empty());
         let mut files = Vec::from_iter(documents.iter().map(|it| it.id.name.file.clone()));
         // A file outside the folder may be shared with other areas.
         files.retain(|it| !it.contains('/'));
         self.kept.keep(documents).await?;
-        let remove = move |disk: &dyn disk::Disk| files.iter().try_for_each(|it| disk.remove(it));
+        let remove = move |disk: &dyn disk::Disk| {
+            let _turn = turn;
+            files.iter().try_for_each(|it| disk.remove(it))
+        };
         disk::offload(self.kept.disk(), remove).await
     }
 
@@ -328,7 +343,11 @@ impl Station {
         } = &*lock(&self.intake.bench);
         let may_judge = self.may_judge();
         let is_upgraded = first.accepted.iter().any(|it| is_noted(&it.name.file));
-        let is_sound = judge.has_model() && first.doubts.is_empty() && !is_first_changing;
+        let is_invalid = |it: &Document| !is_upgraded && judge.refuses(&it.id);
+        let is_sound = judge.has_model()
+            && first.doubts.is_empty()
+            && !is_first_changing
+            && !first.documents.iter().any(is_invalid);
         let own = BTreeSet::from_iter(judge.accepted().filter(|_| may_judge));
         let is_accepted = |it: &Document| own.contains(&it.id) || first.accepted.contains(&it.id);
         (is_sound && (may_judge || is_upgraded))

@@ -170,6 +170,10 @@ fn first_files_are_mended_in_place_and_only_then_moved() {
     assert!(rig.digest().unwrap_err().starts_with("devices.csv"));
     assert_eq!(rig.station.metered(&setting(0)).unwrap().base[0], -1.5);
     fs::write(path("devices.csv"), DEVICES).unwrap();
+    fs::write(path("meter.csv"), METER.replace("-1.5", "-1500")).unwrap();
+    (0..2).for_each(|_| take_in(&rig.station));
+    assert!(rig.in_force().refused["meter.csv"].contains("is it in kW?"));
+    fs::write(path("meter.csv"), METER).unwrap();
     // One look might find a copy under way.
     for is_moved in [false, true] {
         take_in(&rig.station);
