@@ -5,12 +5,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use disk::{Claim, is_same_folder};
-use grid::{Area, AreaFiles, Reference};
+use grid::AreaFiles;
 use protocol::Connection;
+use protocol::pair::LOCAL;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{self, PAGES};
 use crate::station::outputs_folder;
+use crate::{Tie, depot};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -105,6 +107,16 @@ impl Config {
         Ok(claim)
     }
 
+    pub(crate) fn upload_settings(&self) -> depot::Settings<'_> {
+        depot::Settings {
+            archive: self.archive.as_deref(),
+            archive_store: self.archive_store.as_ref(),
+            archive_days: self.archive_days,
+            state: &self.state,
+            is_rehearsal: self.registry.rehearsal,
+        }
+    }
+
     /// The defaults, as a file with only the required keys gives them.
     pub fn new(folder: PathBuf, state: PathBuf, registry: Connection) -> Self {
         Self {
@@ -138,6 +150,16 @@ pub struct Standby {
     pub peer: String,
 }
 
+impl Standby {
+    /// Beside its config: where an area gets the connections that come to the machine's one port.
+    pub const SOCKET: &str = "standby.socket";
+
+    /// Where an area listens that `flexgate areas` has started.
+    pub fn relayed() -> String {
+        format!("{LOCAL}{}", Self::SOCKET)
+    }
+}
+
 /// How long each input may go without being delivered again before the summary is withdrawn.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -154,23 +176,5 @@ impl Default for MaxAge {
             meter_s: 1800,
             charge_s: 1800,
         }
-    }
-}
-
-/// A feeder section that this area or a neighbour can feed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Tie {
-    pub tie: String,
-    /// The branch that the section stands behind, by name or by its row in the network file.
-    pub branch: Reference,
-}
-
-impl Tie {
-    /// The row of its branch in this area's network file, from 1.
-    pub(crate) fn row(&self, area: &Area) -> grid::Result<usize> {
-        let refuse =
-            |cause| grid::Error::new("the config file", format!("tie {}", self.tie), cause);
-        area.branches().row(&self.branch).map_err(refuse)
     }
 }

@@ -4,11 +4,28 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::Context;
-use grid::{Area, Conditions, Kind};
+use grid::{Area, Conditions, Kind, Reference};
 use jiff::Timestamp;
 use ledger::{Fallback, ForecastError, Limits, Terms};
+use serde::{Deserialize, Serialize};
 
-use crate::Tie;
+/// A feeder section that this area or a neighbour can feed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tie {
+    pub tie: String,
+    /// The branch that the section stands behind, by name or by its row in the network file.
+    pub branch: Reference,
+}
+
+impl Tie {
+    /// The row of its branch in this area's network file, from 1.
+    pub(crate) fn row(&self, area: &Area) -> grid::Result<usize> {
+        let refuse =
+            |cause| grid::Error::new("the config file", format!("tie {}", self.tie), cause);
+        area.branches().row(&self.branch).map_err(refuse)
+    }
+}
 
 pub fn terms(area: &Area) -> Terms {
     Terms {

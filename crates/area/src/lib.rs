@@ -29,18 +29,19 @@ use ledger::AreaView;
 use protocol::pair::{LOCAL, Link, Listener};
 use protocol::{Client, Role};
 
+use agent::Site;
 #[cfg(test)]
 use archive::reprove;
 pub use archive::reprove_with;
-pub use config::{Config, MaxAge, Standby, Tie};
+pub use config::{Config, MaxAge, Standby};
 use depot::Depot;
 pub use depot::retrieve;
-pub use enrolment::{first_fallback, limits, terms};
+pub use enrolment::{Tie, first_fallback, limits, terms};
 pub use operator::{CONFIG, areas_in, configs_at, run_all};
 pub use os::SOLVER_THREAD;
 use station::{Remote, Share, Station, Surroundings};
 pub use station::{files_in_force, read_area, read_files, read_in_force, telecontrol, with_lists};
-pub use status::{Alarm, Reported, Saved, Status, status_path};
+pub use status::{Alarm, Reported, Status, status_path};
 pub use turns::pass_over;
 
 /// How long the local API runs on after a stop, to tell its subscribers of the withdrawal.
@@ -116,7 +117,7 @@ pub async fn hand_over(mut config: Config, folder: &Path, limit: Duration) -> an
 /// As [`run`], within the caller's runtime and through any client.
 pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Result<()> {
     let _claim = config.claim_folders(area)?;
-    let depot = Depot::open(area, config)?;
+    let depot = Depot::open(area, config.upload_settings())?;
     let (mut around, outputs) = (Surroundings::real(config)?, station::outputs_folder(config));
     let mut door = None;
     if let Some(Standby { listen, peer }) = config.standby.clone() {
@@ -138,13 +139,9 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
                 Box::new(move || own.upgrade().is_some_and(|it| it.is_sure_of_names()));
             let mut faults = depot.keep_filled()?;
             while faults.changed().await.is_ok() {
-                agent::Site::fault(&station, "store", faults.borrow_and_update().clone());
+                station.fault("store", faults.borrow_and_update().clone());
             }
-            agent::Site::fault(
-                &station,
-                "store",
-                Some("copying the archive has stopped".into()),
-            );
+            station.fault("store", Some("copying the archive has stopped".into()));
         }
         std::future::pending().await
     };

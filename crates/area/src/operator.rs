@@ -20,16 +20,7 @@ use tokio::time::sleep;
 use crate::{Config, Standby};
 
 pub const CONFIG: &str = "config.toml";
-/// Beside its config: where an area gets the connections that come to the machine's one port.
-const SOCKET: &str = "standby.socket";
 const RESTART_AFTER: Duration = Duration::from_secs(2);
-
-impl Standby {
-    /// Where an area listens that [`run_all`] has started.
-    pub fn relayed() -> String {
-        format!("{LOCAL}{SOCKET}")
-    }
-}
 
 /// Whether it has the identity of an area whose own folder stands beside it, as a backup has.
 fn is_spare(folder: &Path, name: &str) -> bool {
@@ -85,7 +76,7 @@ pub async fn run_all(folder: &Path, standby: Option<Standby>, log_json: bool) ->
     let started = RefCell::new(BTreeSet::new());
     let relay = async {
         let socket = |area: &str| {
-            (started.borrow().contains(area)).then(|| format!("{LOCAL}{area}/{SOCKET}"))
+            (started.borrow().contains(area)).then(|| format!("{LOCAL}{area}/{}", Standby::SOCKET))
         };
         match &listener {
             Some(listener) => listener.relay(socket).await,

@@ -8,7 +8,9 @@ use certificate::Failure;
 use grid::Day;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use summary::{Digest, Quality};
+use summary::Digest;
+
+use crate::agent::Saved;
 
 /// The fault that leaves the devices without orders.
 pub(crate) const OUTPUTS: &str = "outputs";
@@ -87,14 +89,6 @@ pub struct Status {
 pub struct Reported {
     pub cycle: u64,
     pub verdict: ledger::Verdict,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Saved {
-    pub version: u64,
-    pub cycle: u64,
-    pub quality: Quality,
-    pub at: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

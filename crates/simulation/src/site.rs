@@ -69,7 +69,7 @@ impl BoxSite {
         let host = self.plant().host.clone();
         match host {
             Some(host) => host.run(area, client, disk).await,
-            None => area::agent::run(area, client, disk, self, true).await,
+            None => area::agent::run(area, client, disk, &Arc::new(self.clone()), true).await,
         }
     }
 
@@ -147,7 +147,7 @@ impl Site for BoxSite {
         self.changes.subscribe()
     }
 
-    async fn input(&self, setting: &Setting) -> Input<Self::Day> {
+    async fn input(self: &Arc<Self>, setting: &Setting) -> Input<Self::Day> {
         let plant = self.plant();
         let day = (setting.clone(), plant.weather);
         let digest = Digest::of(format!("{day:?}").as_bytes());
@@ -168,7 +168,7 @@ impl Site for BoxSite {
     }
 
     async fn summarise(
-        &self,
+        self: &Arc<Self>,
         day: &Self::Day,
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> Result<Proof, String> {
@@ -191,7 +191,7 @@ impl Site for BoxSite {
     fn progress(&self, _: Files, _: Progress) {}
 
     async fn verify(
-        &self,
+        self: &Arc<Self>,
         _: &Setting,
         delivery: &Delivery,
         private: Option<Vec<u8>>,
@@ -210,17 +210,17 @@ impl Site for BoxSite {
         }
     }
 
-    async fn follow(&self, cycle: u64, setting: &Setting, pass: Option<Pass<()>>) {
+    async fn follow(self: &Arc<Self>, cycle: u64, setting: &Setting, pass: Option<Pass<()>>) {
         let mut plant = self.plant();
         plant.settled.insert(setting.start);
         plant.followed.extend(pass.map(|_| cycle));
     }
 
-    async fn has_followed(&self, start: Timestamp) -> bool {
+    async fn has_followed(self: &Arc<Self>, start: Timestamp) -> bool {
         self.plant().settled.contains(&start)
     }
 
-    async fn fallback(&self, _: &Setting) -> Option<Fallback> {
+    async fn fallback(self: &Arc<Self>, _: &Setting) -> Option<Fallback> {
         Some(self.reading()).filter(|reading| reading.metered_at > Timestamp::UNIX_EPOCH)
     }
 }

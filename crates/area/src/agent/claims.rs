@@ -29,7 +29,7 @@ pub async fn claim(
     area: &str,
     client: &Client,
     disk: &Arc<dyn Disk>,
-    site: &impl Site,
+    site: &Arc<impl Site>,
 ) -> Result<(Session, bool), Error> {
     let mut has_waited = false;
     loop {

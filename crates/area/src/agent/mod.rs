@@ -24,7 +24,9 @@ use tokio::sync::{Mutex, watch};
 pub use confine::Confine;
 pub use meter_log::{MeterLog, MeterRows, Outlet};
 pub(crate) use site::next_gate;
-pub use site::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study, Unheeded};
+pub use site::{
+    Files, Input, Pass, Progress, Proof, Rejection, Saved, Setting, Site, Study, Unheeded,
+};
 pub(crate) use store::{PROOFS, Store, decode_proof, is_proof, proof_path};
 
 /// The pause after a call or a write fails for a reason that time may cure.
@@ -37,7 +39,7 @@ struct Agent<'a, S> {
     client: &'a Client,
     session: Session,
     store: Store,
-    site: &'a S,
+    site: &'a Arc<S>,
     coarse: bool,
     /// Whether its claim may have left the last summary current.
     may_have_kept: bool,
@@ -56,7 +58,7 @@ pub async fn run<S: Site>(
     area: &str,
     client: &Client,
     disk: Arc<dyn Disk>,
-    site: &S,
+    site: &Arc<S>,
     coarse: bool,
 ) -> Result<Infallible, Error> {
     loop {
@@ -78,7 +80,7 @@ async fn run_session<S: Site>(
     area: &str,
     client: &Client,
     disk: Arc<dyn Disk>,
-    site: &S,
+    site: &Arc<S>,
     coarse: bool,
 ) -> Result<(), Error> {
     let (session, may_have_kept) = tokio::select! {
@@ -200,7 +202,7 @@ impl<S: Site> Agent<'_, S> {
 
 /// A write to a share that has hung never fails, so one that takes long shows as a fault.
 pub(crate) async fn watch_disk<T>(
-    site: &impl Site,
+    site: &Arc<impl Site>,
     what: &'static str,
     write: impl Future<Output = T>,
 ) -> T {

@@ -15,9 +15,9 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use super::{
-    Agent, Confine, Files, Input, Progress, Proof, RETRY, Setting, Site, Study, persist, survive,
+    Agent, Confine, Files, Input, Progress, Proof, RETRY, Saved, Setting, Site, Study, persist,
+    survive,
 };
-use crate::Saved;
 
 /// How long a summary that was refused for what it is waits before it is offered again.
 const REFUSED_FOR: Duration = Duration::from_mins(1);

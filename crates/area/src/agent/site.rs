@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use grid::PERIOD;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{AreaView, Cycle, Fallback, Terms, Tie, Verdict, Verification};
 use serde::{Deserialize, Serialize};
-use summary::{Delivery, Digest};
+use summary::{Delivery, Digest, Quality};
 use tokio::sync::{oneshot, watch};
 
 use super::MeterLog;
-use crate::Saved;
 
 /// What the registry decides about the network to be studied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,6 +168,15 @@ pub enum Pass<Checked> {
     Earlier(Box<Delivery>),
 }
 
+/// A summary that the registry has saved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Saved {
+    pub version: u64,
+    pub cycle: u64,
+    pub quality: Quality,
+    pub at: Timestamp,
+}
+
 /// How far the agent has got with an input.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Progress {
@@ -176,7 +185,7 @@ pub enum Progress {
     Uncertified(String),
 }
 
-/// Dropping one of these futures abandons its work.
+/// Dropping one of these futures abandons its work. They get the site as an `Arc`, to share it with threads.
 pub trait Site: Send + Sync {
     type Day: super::Confine;
     /// What a pass leaves for [`Site::follow`].
@@ -193,7 +202,7 @@ pub trait Site: Send + Sync {
     /// The tokens to claim the area from incarnation `previous` with, given its own. An error says why it
     /// leaves the area to the other copy for now.
     fn confer(
-        &self,
+        self: &Arc<Self>,
         _previous: u64,
         tokens: Vec<u64>,
     ) -> impl Future<Output = Result<Vec<u64>, &'static str>> + Send {
@@ -201,12 +210,15 @@ pub trait Site: Send + Sync {
     }
 
     /// The summary that may stay current over a claim with those tokens, since it answers this input too.
-    fn keeps(&self) -> impl Future<Output = Option<Digest>> + Send {
+    fn keeps(self: &Arc<Self>) -> impl Future<Output = Option<Digest>> + Send {
         async { None }
     }
 
     /// The last summary that an earlier process saved for this cycle, with its [`Study::digest`].
-    fn inherit(&self, _setting: &Setting) -> impl Future<Output = Option<(Digest, Proof)>> + Send {
+    fn inherit(
+        self: &Arc<Self>,
+        _setting: &Setting,
+    ) -> impl Future<Output = Option<(Digest, Proof)>> + Send {
         async { None }
     }
 
@@ -214,7 +226,7 @@ pub trait Site: Send + Sync {
     fn hear_inputs(&self, _noted: &[u8]) {}
 
     /// What the registry should note, once that differs from what it has, or a sender waits for it.
-    fn next_inputs(&self, _noted: &[u8]) -> impl Future<Output = Vec<u8>> + Send {
+    fn next_inputs(self: &Arc<Self>, _noted: &[u8]) -> impl Future<Output = Vec<u8>> + Send {
         std::future::pending()
     }
 
@@ -222,7 +234,7 @@ pub trait Site: Send + Sync {
     fn inputs_noted(&self) {}
 
     /// Returns when [`Site::confer`] has new tokens.
-    fn given_way(&self) -> impl Future<Output = ()> + Send {
+    fn given_way(self: &Arc<Self>) -> impl Future<Output = ()> + Send {
         std::future::pending()
     }
 
@@ -245,15 +257,19 @@ pub trait Site: Send + Sync {
     fn stand_by(&self, _cause: String) {}
 
     /// This copy runs the area, from the start that had this token.
-    fn take_over(&self, _incarnation: u64, _token: u64) -> impl Future<Output = ()> + Send {
+    fn take_over(
+        self: &Arc<Self>,
+        _incarnation: u64,
+        _token: u64,
+    ) -> impl Future<Output = ()> + Send {
         async {}
     }
 
-    fn input(&self, setting: &Setting) -> impl Future<Output = Input<Self::Day>> + Send;
+    fn input(self: &Arc<Self>, setting: &Setting) -> impl Future<Output = Input<Self::Day>> + Send;
 
     /// Gives the full summary. It sends a coarse one first, unless that would gain little.
     fn summarise(
-        &self,
+        self: &Arc<Self>,
         day: &Self::Day,
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> impl Future<Output = Result<Proof, String>> + Send;
@@ -262,7 +278,7 @@ pub trait Site: Send + Sync {
 
     /// Checks a schedule against the input as it is now. `private` is `None` on fallback.
     fn verify(
-        &self,
+        self: &Arc<Self>,
         setting: &Setting,
         delivery: &Delivery,
         private: Option<Vec<u8>>,
@@ -273,7 +289,7 @@ pub trait Site: Send + Sync {
 
     /// Follows as much of a pass as the input allows or, given `None`, holds the exchange.
     fn follow(
-        &self,
+        self: &Arc<Self>,
         cycle: u64,
         setting: &Setting,
         pass: Option<Pass<Self::Checked>>,
@@ -281,7 +297,11 @@ pub trait Site: Send + Sync {
 
     /// As [`Site::follow`] with no pass, for a schedule that has failed. It gives outputs only where the
     /// plans would break a limit.
-    fn make_do(&self, setting: &Setting, failed: Delivery) -> impl Future<Output = ()> + Send {
+    fn make_do(
+        self: &Arc<Self>,
+        setting: &Setting,
+        failed: Delivery,
+    ) -> impl Future<Output = ()> + Send {
         self.follow(failed.header.cycle, setting, None)
     }
 
@@ -292,7 +312,7 @@ pub trait Site: Send + Sync {
 
     /// Keeps one for good. After an error it is asked again.
     fn archive(
-        &self,
+        self: &Arc<Self>,
         _cycle: u64,
         _private: Vec<u8>,
     ) -> impl Future<Output = io::Result<()>> + Send {
@@ -306,11 +326,11 @@ pub trait Site: Send + Sync {
     fn fault(&self, _what: &'static str, _cause: Option<String>) {}
 
     /// Whether [`Site::follow`] has already dealt with the cycle that starts then.
-    fn has_followed(&self, start: Timestamp) -> impl Future<Output = bool> + Send;
+    fn has_followed(self: &Arc<Self>, start: Timestamp) -> impl Future<Output = bool> + Send;
 
     /// Whether it has no orders for the period that starts then, which is live and has yet to end.
     fn lacks_orders(
-        &self,
+        self: &Arc<Self>,
         _setting: &Setting,
         _start: Timestamp,
     ) -> impl Future<Output = bool> + Send {
@@ -319,19 +339,22 @@ pub trait Site: Send + Sync {
 
     /// What the control room should know, by topic, once that differs from what the registry has.
     fn next_alarms(
-        &self,
+        self: &Arc<Self>,
         _saved: &BTreeMap<String, String>,
     ) -> impl Future<Output = BTreeMap<String, String>> + Send {
         std::future::pending()
     }
 
     /// Whether the plant has reported a switch that `setting` has yet to show.
-    fn awaits_switch(&self, _setting: &Setting) -> impl Future<Output = bool> + Send {
+    fn awaits_switch(self: &Arc<Self>, _setting: &Setting) -> impl Future<Output = bool> + Send {
         async { false }
     }
 
     /// The exchange as last metered, with whichever tie sections it held.
-    fn fallback(&self, setting: &Setting) -> impl Future<Output = Option<Fallback>> + Send;
+    fn fallback(
+        self: &Arc<Self>,
+        setting: &Setting,
+    ) -> impl Future<Output = Option<Fallback>> + Send;
 
     /// Every reading, for the accounts.
     fn meter_log(&self) -> Option<&MeterLog> {

@@ -24,7 +24,6 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 use tokio::sync::watch;
 
-use crate::Config;
 use crate::archive::{PAGES, Private, name_aside};
 
 const PARCEL: Format = Format {
@@ -143,6 +142,15 @@ fn page_name(digest: Digest) -> String {
     format!("{PAGES}/{digest:.2}/{digest}")
 }
 
+/// What an area's config file says of its archive, under that file's names.
+pub(crate) struct Settings<'a> {
+    pub archive: Option<&'a Path>,
+    pub archive_store: Option<&'a objects::Config>,
+    pub archive_days: Option<f64>,
+    pub state: &'a Path,
+    pub is_rehearsal: bool,
+}
+
 pub(crate) struct Depot {
     shelf: Shelf,
     archive: PathBuf,
@@ -161,17 +169,17 @@ pub(crate) struct Depot {
 
 impl Depot {
     /// `None` if the config names no store, or is a rehearsal's.
-    pub fn open(area: &str, config: &Config) -> Result<Option<Self>> {
-        let Some(store) = &config.archive_store else {
+    pub fn open(area: &str, config: Settings) -> Result<Option<Self>> {
+        let Some(store) = config.archive_store else {
             ensure!(
                 config.archive_days.is_none(),
                 "archive_days needs an archive_store"
             );
             return Ok(None);
         };
-        let archive = (config.archive.clone()).context("archive_store needs an archive")?;
+        let archive = config.archive.context("archive_store needs an archive")?;
         // Its config is a copy of the live one, and it uses the same cycles' numbers.
-        if config.registry.rehearsal {
+        if config.is_rehearsal {
             tracing::info!("a rehearsal writes nothing to archive_store, and prunes nothing");
             return Ok(None);
         }
@@ -181,8 +189,8 @@ impl Depot {
                 store: store.open().context("archive_store")?,
                 area: area.into(),
             },
-            disk: RealDisk::open(&archive)?,
-            archive,
+            disk: RealDisk::open(archive)?,
+            archive: archive.into(),
             working: config.state.join(PAGES),
             keep: keep.transpose().context("archive_days")?,
             looks: age(SystemTime::UNIX_EPOCH).div_duration_f64(LOOK_EVERY) as usize,

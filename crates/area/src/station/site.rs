@@ -193,7 +193,7 @@ impl Station {
     }
 }
 
-impl Site for Arc<Station> {
+impl Site for Station {
     type Day = Case;
     type Checked = Checked;
 
@@ -205,7 +205,11 @@ impl Site for Arc<Station> {
         self.pair.is_some()
     }
 
-    async fn confer(&self, previous: u64, tokens: Vec<u64>) -> Result<Vec<u64>, &'static str> {
+    async fn confer(
+        self: &Arc<Self>,
+        previous: u64,
+        tokens: Vec<u64>,
+    ) -> Result<Vec<u64>, &'static str> {
         match &self.pair {
             Some(pair) => {
                 let has_missed = self.ask(State::has_missed_input).await;
@@ -217,7 +221,7 @@ impl Site for Arc<Station> {
         }
     }
 
-    async fn keeps(&self) -> Option<Digest> {
+    async fn keeps(self: &Arc<Self>) -> Option<Digest> {
         let pair = self.pair.clone()?;
         let left = (*lock(&pair.keeps))?;
         self.catch_up(&pair).await;
@@ -225,7 +229,7 @@ impl Site for Arc<Station> {
         answers.await.then_some(left)
     }
 
-    async fn inherit(&self, setting: &Setting) -> Option<(Digest, Proof)> {
+    async fn inherit(self: &Arc<Self>, setting: &Setting) -> Option<(Digest, Proof)> {
         let setting = self.turn_to(setting).await;
         self.blocking(move |it| it.inherited(&setting)).await
     }
@@ -234,7 +238,7 @@ impl Site for Arc<Station> {
         self.post.send(Event::Noted(Note::decode(noted)));
     }
 
-    async fn next_inputs(&self, noted: &[u8]) -> Vec<u8> {
+    async fn next_inputs(self: &Arc<Self>, noted: &[u8]) -> Vec<u8> {
         self.next_note(noted).await
     }
 
@@ -242,7 +246,7 @@ impl Site for Arc<Station> {
         self.notary.grant();
     }
 
-    async fn given_way(&self) {
+    async fn given_way(self: &Arc<Self>) {
         match &self.pair {
             Some(pair) => pair.was_given_way.notified().await,
             None => std::future::pending().await,
@@ -284,7 +288,7 @@ impl Site for Arc<Station> {
         self.warn(CHARGE, None);
     }
 
-    async fn take_over(&self, incarnation: u64, token: u64) {
+    async fn take_over(self: &Arc<Self>, incarnation: u64, token: u64) {
         if let Some(pair) = &self.pair {
             pair.role.send_replace(Role::Active { incarnation, token });
             lock(&pair.keeps).take();
@@ -302,13 +306,13 @@ impl Site for Arc<Station> {
         .await;
     }
 
-    async fn input(&self, setting: &Setting) -> Input<Case> {
+    async fn input(self: &Arc<Self>, setting: &Setting) -> Input<Case> {
         let setting = self.turn_to(setting).await;
         self.blocking(move |station| station.study(&setting)).await
     }
 
     async fn summarise(
-        &self,
+        self: &Arc<Self>,
         case: &Case,
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> Result<Proof, String> {
@@ -343,7 +347,7 @@ impl Site for Arc<Station> {
     }
 
     async fn verify(
-        &self,
+        self: &Arc<Self>,
         setting: &Setting,
         delivery: &Delivery,
         private: Option<Vec<u8>>,
@@ -378,7 +382,7 @@ impl Site for Arc<Station> {
             .send_if_modified(|it| std::mem::replace(&mut it.result, result) != result);
     }
 
-    async fn follow(&self, cycle: u64, setting: &Setting, pass: Option<Pass<Checked>>) {
+    async fn follow(self: &Arc<Self>, cycle: u64, setting: &Setting, pass: Option<Pass<Checked>>) {
         let Setting { start, is_live, .. } = self.turn_to(setting).await;
         let decided = match pass {
             Some(Pass::Checked(checked)) => checked,
@@ -391,7 +395,7 @@ impl Site for Arc<Station> {
         self.carry_out(decided).await;
     }
 
-    async fn make_do(&self, setting: &Setting, failed: Delivery) {
+    async fn make_do(self: &Arc<Self>, setting: &Setting, failed: Delivery) {
         let is_live = self.turn_to(setting).await.is_live;
         let orders = Orders::of(failed, ByteBuf::new(), Duty::Watch, is_live);
         self.carry_out((orders, None)).await;
@@ -401,7 +405,7 @@ impl Site for Arc<Station> {
         self.config.archive.is_some()
     }
 
-    async fn archive(&self, cycle: u64, private: Vec<u8>) -> std::io::Result<()> {
+    async fn archive(self: &Arc<Self>, cycle: u64, private: Vec<u8>) -> std::io::Result<()> {
         self.blocking(move |station| {
             let (area, pages) = (&station.area, &station.solver.pages);
             (station.config.archive.iter())
@@ -421,27 +425,30 @@ impl Site for Arc<Station> {
             .send_if_modified(|status| status.set_unsaved(what, cause));
     }
 
-    async fn has_followed(&self, start: Timestamp) -> bool {
+    async fn has_followed(self: &Arc<Self>, start: Timestamp) -> bool {
         self.ask(move |state| state.has_followed(start)).await
     }
 
-    async fn lacks_orders(&self, setting: &Setting, start: Timestamp) -> bool {
+    async fn lacks_orders(self: &Arc<Self>, setting: &Setting, start: Timestamp) -> bool {
         self.turn_to(setting).await;
         self.ask(move |state| state.lacks_orders(start)).await
     }
 
-    async fn next_alarms(&self, saved: &BTreeMap<String, String>) -> BTreeMap<String, String> {
+    async fn next_alarms(
+        self: &Arc<Self>,
+        saved: &BTreeMap<String, String>,
+    ) -> BTreeMap<String, String> {
         let mut status = self.status.subscribe();
         let news = status.wait_for(|it| it.alarms() != *saved).await;
         news.expect("the station holds the sender").alarms()
     }
 
-    async fn awaits_switch(&self, setting: &Setting) -> bool {
+    async fn awaits_switch(self: &Arc<Self>, setting: &Setting) -> bool {
         let setting = setting.clone();
         self.ask(move |state| state.awaits_switch(&setting)).await
     }
 
-    async fn fallback(&self, setting: &Setting) -> Option<Fallback> {
+    async fn fallback(self: &Arc<Self>, setting: &Setting) -> Option<Fallback> {
         let setting = self.own(setting);
         self.blocking(move |it| it.metered(&setting)).await
     }

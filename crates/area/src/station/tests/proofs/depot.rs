@@ -21,7 +21,9 @@ impl Rig {
     }
 
     fn depot(&self) -> Depot {
-        Depot::open("t", &self.depot_config()).unwrap().unwrap()
+        Depot::open("t", self.depot_config().upload_settings())
+            .unwrap()
+            .unwrap()
     }
 
     fn depot_config(&self) -> Config {

@@ -198,7 +198,7 @@ async fn no_history_of_faults_and_prunings_loses_a_proof() {
         config.state = rig.folder.path().join("emptied");
         let mut history = History {
             random: ChaCha8Rng::seed_from_u64(seed),
-            depot: Depot::open("t", &config).unwrap().unwrap(),
+            depot: Depot::open("t", config.upload_settings()).unwrap().unwrap(),
             stores: vec![rig.store()],
             proofs: BTreeMap::new(),
             entrusted: BTreeSet::new(),
