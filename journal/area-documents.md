@@ -60,3 +60,7 @@ One small area got about 37 readings a second through its folder, in three of si
 | Read-only | 0.06, 0.01, 0.01 s | 0.06, 0.06, 0.06 s |
 
 Each reading took about 7 ms of processor time, and `kept` held at most 15 files when it was counted.
+
+## A backlog
+
+A model tester put 400 invalid meter files and 400 invalid lists in the folder, and the area answered none within 60 s of processor time. Each answer held a hearing of its own, and each hearing sought the highest accepted revision afresh for every document. An answer now uses the last hearing unless more is kept, and a hearing remembers what stands. The same 800 take 2.4 s in an unoptimised build, and 3,000 valid ones take 19.5 s.

@@ -51,13 +51,36 @@ enum Marked {
     Early,
 }
 
+/// The folder's entries, and those that are revisions of the `nested` files in its subfolders. A folder
+/// outside it may be shared with other areas, so nothing is taken from there.
+fn list(disk: &dyn Disk, nested: &BTreeSet<String>) -> io::Result<Vec<String>> {
+    let mut entries = disk.list("")?;
+    for file in nested.iter().filter(|it| !it.starts_with(['.', '/'])) {
+        let first = Name::new(file, crate::Revision::FIRST).to_string();
+        let (subfolder, _) = file.rsplit_once('/').unwrap_or_default();
+        let stem = &first[..=first.rfind('@').unwrap_or_default()];
+        let all = disk.list(subfolder)?.into_iter();
+        entries.extend(
+            all.map(|it| format!("{subfolder}/{it}"))
+                .filter(|it| it.starts_with(stem)),
+        );
+    }
+    entries.sort();
+    entries.dedup();
+    Ok(entries)
+}
+
 impl Inlet {
     pub(super) async fn take_folder(&self, folder: &mut Folder) -> io::Result<()> {
         let (is_first, began) = (folder.mended.is_none(), self.role.now());
         let is_due = folder.mended.is_none_or(|it| it.elapsed() >= MEND_EVERY);
-        let entries = offload(self.kept.disk(), |disk| {
+        let holdings = self.kept.holdings();
+        let files = holdings.documents().map(|it| &it.id.name.file);
+        let nested = files.filter(|it| it.contains('/') && self.role.reads(it));
+        let nested = BTreeSet::from_iter(nested.cloned());
+        let entries = offload(self.kept.disk(), move |disk| {
             disk.free_bytes()?;
-            disk.list("")
+            list(disk, &nested)
         })
         .await?;
         // A store that can't be mended must not keep documents from being read, nor strays unseen.

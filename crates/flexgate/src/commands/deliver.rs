@@ -70,8 +70,10 @@ fn read(path: &Path, revision: Option<Revision>, held: &Holdings) -> Result<(Str
     let own = path.file_name().and_then(|it| it.to_str());
     let own = own.context("it has no usable name")?;
     // The settings may name a network in another folder.
-    let mut known = held.documents().map(|it| &*it.id.name.file);
-    let known = known.rfind(|it| Path::new(it).ends_with(own));
+    let ids = held.documents().map(|it| &it.id);
+    let alike = ids.filter(|it| Path::new(&it.name.file).ends_with(own));
+    let known = alike.max_by_key(|it| (held.is_accepted(it), path.ends_with(&it.name.file)));
+    let known = known.map(|it| &*it.name.file);
     let name = match (known, revision) {
         (None, _) if own.contains('@') => own.into(),
         (file, Some(revision)) => Name::new(file.unwrap_or(own), revision).to_string(),

@@ -193,6 +193,19 @@ impl Charges {
         Some((document, &document.rows.by_store[store]))
     }
 
+    /// Whether it has a store's latest reading, and came after a higher revision whose bad row idles that store.
+    pub(super) fn is_overruled(&self, id: &Id) -> bool {
+        let Ok(place) = self.documents.binary_search_by(|it| it.id.cmp(id)) else {
+            return false;
+        };
+        let own = &self.documents[place];
+        own.rows.by_store.keys().any(|store| {
+            let is_earlier = |it: &Delivered| it.sighting.delivered < own.sighting.delivered;
+            self.places[store].1 == Some(place)
+                && (self.last_row(store)).is_some_and(|(it, row)| row.is_err() && is_earlier(it))
+        })
+    }
+
     pub fn latest(&self, store: &str) -> Option<(Revision, (Timestamp, f64))> {
         let document = &self.documents[self.places.get(store)?.1?];
         let reading = document.rows.by_store[store].clone().ok()?;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use documents::{Document, Holdings, Id, Name, Revision};
+use documents::{Document, Id, Name, Revision};
 
 use super::arrival::Arrivals;
 use crate::station::clock::{Now, Sighting};
@@ -31,10 +31,13 @@ pub struct First {
 pub struct Docket<'a> {
     /// By file, in rising revision.
     pub by_file: BTreeMap<&'a str, Vec<&'a Document>>,
-    pub holdings: &'a Holdings,
+    /// Those that are kept as accepted.
+    pub settled: BTreeSet<&'a Id>,
+    /// By file, the accepted one with the highest revision. A backlog asks for it very often.
+    pub standing: BTreeMap<&'a str, &'a Document>,
     /// The names under which the two copies have kept different bytes. Those count as invalid.
     pub disputed: BTreeSet<&'a Name>,
-    /// This process's own. Those in `holdings` come first.
+    /// This process's own. The `settled` ones come first.
     pub verdicts: &'a mut BTreeMap<Id, Verdict>,
     pub sightings: &'a BTreeMap<Id, Sighting>,
     pub arrivals: &'a Arrivals,
@@ -50,7 +53,7 @@ impl<'a> Docket<'a> {
     }
 
     pub fn verdict(&self, document: &Document) -> Option<&Verdict> {
-        match self.holdings.is_accepted(&document.id) {
+        match self.settled.contains(&document.id) {
             true => Some(&Verdict::Accepted),
             false => self.verdicts.get(&document.id),
         }
@@ -66,7 +69,7 @@ impl<'a> Docket<'a> {
 
     /// The accepted one with the highest revision.
     pub fn highest(&self, file: &str) -> Option<&'a Document> {
-        self.of(file).rfind(|it| self.is_accepted(it))
+        self.standing.get(file).copied()
     }
 
     /// Whether a higher revision is accepted.
@@ -93,7 +96,16 @@ impl<'a> Docket<'a> {
         open
     }
 
-    pub fn rule(&mut self, document: &Document, verdict: Verdict) {
+    pub fn find_standing(&mut self) {
+        let last = |file: &&'a str| Some((*file, self.of(file).rfind(|it| self.is_accepted(it))?));
+        self.standing = self.by_file.keys().filter_map(last).collect();
+    }
+
+    pub fn rule(&mut self, document: &'a Document, verdict: Verdict) {
+        let file = &*document.id.name.file;
+        if verdict == Verdict::Accepted && self.highest(file).is_none_or(|it| it.id < document.id) {
+            self.standing.insert(file, document);
+        }
         self.verdicts.insert(document.id.clone(), verdict);
     }
 

@@ -97,7 +97,7 @@ impl Forecasts {
     /// Whether it came after a higher revision that it rolls on from, as when a feed has lost count.
     pub fn has_fallen(&self, document: &Document, highest: &Document) -> bool {
         let spans = [document, highest].map(|it| self.0.get(&it.id).map(|it| periods(it)));
-        matches!(spans, [Some(own), Some(other)] if own.start > other.start && own.end > other.end)
+        matches!(spans, [Some(own), Some(other)] if own.start >= other.start && own.end > other.end)
             && document.arrived > highest.arrived
     }
 

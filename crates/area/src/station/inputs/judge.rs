@@ -26,7 +26,7 @@ const MOST_WAITING: usize = 4096;
 /// How many networks are kept that the settings don't name.
 const MOST_UNREAD: usize = 4;
 /// How many verdicts outlast their documents, for senders who have yet to be told.
-const MOST_PAST: usize = 1024;
+const MOST_PAST: usize = 8192;
 
 /// All that one hearing goes by.
 #[derive(Clone, Copy)]
@@ -100,8 +100,13 @@ impl Judge {
         let arrivals = hearing.horizon.clone().at(now);
         let mut docket = Docket {
             disputed: disputed(&by_file, holdings),
+            settled: (holdings
+                .documents()
+                .map(|it| &it.id)
+                .filter(|it| holdings.is_accepted(it)))
+            .collect(),
+            standing: BTreeMap::new(),
             by_file,
-            holdings,
             verdicts: &mut verdicts,
             sightings: &sightings,
             arrivals: &arrivals,
@@ -110,6 +115,7 @@ impl Judge {
             may_relent: std::mem::replace(&mut self.horizon, hearing.horizon.clone())
                 != self.horizon,
         };
+        docket.find_standing();
         // A waiting copy's verdicts on its first files are never kept, but it must know that it has some.
         let mut states =
             self.go_through(&mut docket, hearing, hearing.may_judge || first.is_some());
@@ -191,9 +197,19 @@ impl Judge {
             states.push(self.state(docket, reader, &whole.set));
         }
         docket.may_judge = may_judge;
+        let area_of = |it: &Whole| it.set.value.as_ref().ok().map(|it| it.area.clone());
+        let mut last = area_of(&whole);
         whole.judge(docket, reader, &mut |whole, docket| {
             docket.may_relent = true;
-            self.read_rows(docket, &whole.set, hearing);
+            let Some(area) = area_of(whole) else { return };
+            let before = last.replace(area.clone());
+            // A list that the next one replaces at once leaves nothing behind.
+            if before.iter().any(|it| Arc::ptr_eq(it, &area)) {
+                return;
+            }
+            if before.is_none_or(|it| !Arc::ptr_eq(&it.devices, &area.devices)) {
+                self.read_rows(docket, &whole.set, hearing);
+            }
             states.push(self.state(docket, reader, &whole.set));
         });
         self.forecasts.follow(docket);
@@ -406,8 +422,11 @@ impl Judge {
         &self.meter.rows
     }
 
-    /// Whether it is a forecast that came after the highest, and rolls on from that.
+    /// Whether it looks newer than a higher revision that came before it, and that spoils a part of it.
     pub fn has_fallen(&self, id: &Id, holdings: &Holdings) -> bool {
+        if id.name.file == CHARGE {
+            return self.charges.is_overruled(id);
+        }
         let highest = (self.current.iter()).find_map(|it| holdings.get(&it.forecasts.last()?.id));
         (holdings.get(id).zip(highest)).is_some_and(|it| self.forecasts.has_fallen(it.0, it.1))
     }

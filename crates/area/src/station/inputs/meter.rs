@@ -49,8 +49,11 @@ impl Meter {
                 false => docket.arrivals.admit_meter(&rows, inputs).map(|()| rows),
             };
             // The gateway of 0.5.0 marked its files by such a column.
-            let checked =
-                check_spare(document, &COLUMNS).or_else(|it| is_first.then_some(()).ok_or(it));
+            let checked = check_spare(document, &COLUMNS).or_else(|it| {
+                (revision(document) <= Revision::FIRST.amended())
+                    .then_some(())
+                    .ok_or(it)
+            });
             let rows = (checked.and_then(|()| parse(&document.bytes))).map_err(|it| it.to_string());
             let verdict = match rows.and_then(admit) {
                 Err(cause) => Verdict::Refused(cause),

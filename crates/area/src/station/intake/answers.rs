@@ -175,17 +175,18 @@ impl Station {
 
     /// Any answer but one that depends on the other copy or the registry. It blocks.
     fn refusal_of(&self, id: &Id) -> Option<Answer> {
-        self.judge();
+        self.judge_news();
         self.step(|_| ());
         let (bench, holdings) = (lock(&self.intake.bench), self.kept.holdings());
         if holdings.is_disputed(&id.name) {
             return Some(self.replaced(id, "the two copies were given different contents for it"));
         }
         if bench.judge.has_fallen(id, &holdings) {
-            let sign = "it rolls on from a higher revision, so only its last periods count";
+            let sign = "it rolls on from a higher revision, so only a part of it counts";
             return Some(self.replaced(id, sign));
         }
-        if holdings.is_accepted(id) {
+        // What a waiting copy makes of its first files is no verdict.
+        if holdings.is_accepted(id) || !self.may_judge() && !holdings.is_retired(id) {
             return None;
         }
         match self.answer_by(&bench.judge, id) {

@@ -63,6 +63,8 @@ struct Bench {
     is_first_changing: bool,
     /// The meter documents whose rows the log has been given.
     logged: BTreeSet<Id>,
+    /// What was kept when the last hearing began.
+    heard: Arc<Holdings>,
 }
 
 impl Intake {
@@ -72,6 +74,7 @@ impl Intake {
             first,
             is_first_changing: false,
             logged: BTreeSet::new(),
+            heard: Arc::default(),
         };
         Self {
             bench: bench.into(),
@@ -140,8 +143,10 @@ impl Station {
             judge,
             first,
             logged,
+            heard,
             ..
         } = &mut *lock(&self.intake.bench);
+        *heard = self.kept.holdings();
         let states = self.hear_documents(judge, first, &[]);
         // A first file may yet be mended in place, under the same revision.
         let holdings = self.kept.holdings();
@@ -153,6 +158,14 @@ impl Station {
         }
         (states.into_iter()).for_each(|it| self.post.send(Event::Inputs(it)));
         self.intake.heard.send_replace(());
+    }
+
+    /// The same, unless they are as they were. Each document of a backlog asks for it.
+    pub(super) fn judge_news(&self) {
+        let heard = lock(&self.intake.bench).heard.clone();
+        if !Arc::ptr_eq(&heard, &self.kept.holdings()) {
+            self.judge();
+        }
     }
 
     /// For a document that the other copy has accepted, and that may be retired before a hearing.

@@ -120,7 +120,7 @@ impl Station {
             return Ok(());
         }
         let noted = async {
-            self.blocking(Station::judge).await;
+            self.blocking(Station::judge_news).await;
             let mut notes = self.to_witness.subscribe();
             let reaches = |it: &Note| it.highest(&id.name.file) >= Some(id.name.revision);
             _ = notes.wait_for(|it| it.iter().any(reaches)).await;

@@ -242,6 +242,55 @@ fn a_list_counts_though_the_disk_keeps_it_from_being_kept() {
 }
 
 #[test]
+fn a_network_in_a_subfolder_is_delivered_there() {
+    let rig = Rig::with_readings();
+    rig.put("grid/network.m", NETWORK);
+    rig.put(
+        "area.toml",
+        &rig.read("area.toml").replace("network.m", "grid/network.m"),
+    );
+    let (before, file) = (
+        rig.digest().unwrap(),
+        rig.folder.path().join("grid/network@7.m"),
+    );
+    fs::create_dir(file.parent().unwrap()).unwrap();
+    fs::write(&file, NETWORK.replace("1 0.5 0", "1 0.7 0")).unwrap();
+    fs::write(file.with_extension("m.ready"), "").unwrap();
+    take_in(&rig.station);
+    assert_ne!(rig.digest().unwrap(), before);
+}
+
+#[test]
+fn a_fallen_feed_is_told_though_a_part_of_its_document_counts() {
+    let later = CHARGE.replace("11:55", "11:56");
+    for (file, old, new) in [
+        ("profiles", forecast([0.9; 20]), forecast([0.5; 21])),
+        ("charge", CHARGE.replace("1.2", ""), later),
+    ] {
+        let rig = Rig::with_readings();
+        rig.digest().unwrap();
+        rig.put_as(&format!("{file}@90.csv"), &old);
+        let id = rig.keep(
+            format!("{file}@2.csv").parse().unwrap(),
+            &new,
+            SystemTime::now(),
+        );
+        assert_eq!(finish(rig.station.answer_for(&id)).code(), 409, "{file}");
+    }
+}
+
+#[test]
+fn an_empty_standby_calls_no_document_invalid() {
+    let mut rig = Rig::new();
+    super::wire::Wire::from(&mut rig, Duration::ZERO);
+    let mut config = rig.station.config.clone();
+    config.folder.push("empty");
+    rig.restart_with(&config);
+    let id = rig.keep(rig.next_name("outages.csv"), "id\nfarm", SystemTime::now());
+    assert_eq!(finish(rig.station.answer_for(&id)).code(), 202);
+}
+
+#[test]
 fn a_sender_whose_numbers_fall_is_told_so() {
     let rig = Rig::with_readings();
     rig.digest().unwrap();

@@ -53,6 +53,13 @@ fn the_last_switch_is_repeated_before_one_that_came_during_the_stop() {
 }
 
 #[test]
+fn the_last_meter_file_of_a_gateway_counts() {
+    let text = "time,p_mw,q_mvar,from_gateway_1a2b3c4d\n2027-06-01T11:56:00Z,-1.25,0,yes";
+    let rig = upgraded(&[], &[("meter.csv", text)]);
+    assert_eq!(rig.station.metered(&setting(0)).unwrap().base[0], -1.25);
+}
+
+#[test]
 fn a_receipt_that_a_power_cut_blanked_costs_nothing() {
     let rig = upgraded(&[], &[("ties.saved.csv", "\0\0\0")]);
     assert!(rig.in_force().refused.is_empty() && rig.station.kept.holdings().has_begun());
