@@ -29,6 +29,8 @@ const CLEARED: f64 = 0.7;
 const REWORDED_AFTER: Duration = Duration::from_mins(5);
 /// Devices take time to follow, and clocks differ, so a reading may show whatever stood this near it.
 const NEAR: SignedDuration = SignedDuration::from_secs(45);
+/// A reading that is dated within this of a period's end may be that whole period's mean.
+const MEAN_IS_LATE_BY: SignedDuration = SignedDuration::from_mins(1);
 /// An older reading is no longer judged.
 const KEPT_FOR: SignedDuration = SignedDuration::from_mins(45);
 const MOST_SPELLS: usize = 64;
@@ -274,11 +276,14 @@ impl State {
             (arrivals.reading(&self.meter_rows(), Some(inputs), self.heard.as_ref()?.start))
                 .ok()?;
         let last = spells.iter().rposition(|it| it.from <= time)?;
-        (time < spells[last].conditions.start + PERIOD).then_some(())?;
-        let first = spells
-            .iter()
-            .rposition(|it| it.from <= time - NEAR)
-            .unwrap_or(0);
+        // The next period's spell is noted a moment after its start.
+        (time < spells[last].conditions.start + PERIOD + NEAR).then_some(())?;
+        let standing_at = |at| spells.iter().rposition(|it| it.from <= at);
+        let edge = period_at(time, self.heard.as_ref()?.start);
+        let first = match time <= edge + MEAN_IS_LATE_BY {
+            true => standing_at(edge - PERIOD + NEAR)?,
+            false => standing_at(time - NEAR).unwrap_or(0),
+        };
         let near = spells
             .iter_mut()
             .skip(first)

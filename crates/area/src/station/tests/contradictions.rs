@@ -81,3 +81,18 @@ async fn an_area_that_follows_its_setpoints_raises_none_even_as_they_change() {
     plant.go_to(1, 4.0);
     assert!(forecast(&mut plant, 0.0).is_some());
 }
+
+#[tokio::test]
+async fn a_mean_that_is_dated_at_the_end_of_its_period_is_held_against_that_period() {
+    for (mean_mw, is_raised) in [(0.2, false), (2.6, true)] {
+        let mut plant = Plant::new([1.0; 2], ERRORS);
+        plant.pass_fallback(0.2).await;
+        plant.pass_fallback(1.7).await;
+        plant.go_to(0, 0.2);
+        plant.go_to(1, 0.0);
+        let row = format!("time,p_mw,q_mvar\n{},{mean_mw},0", plant.now());
+        plant.go_to(1, 2.0);
+        plant.rig.put("meter.csv", &row);
+        assert_eq!(alarm(&mut plant).is_some(), is_raised, "{mean_mw}");
+    }
+}
