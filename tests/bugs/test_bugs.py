@@ -24,9 +24,8 @@ class BugShown(AssertionError):
 def cases():
     for file in sorted(HERE.glob("lists/*.csv")):
         for row in csv.DictReader(file.read_text().splitlines()):
-            is_strict = {"open": True, "race": False, "fixed": None}[row["state"]]
-            expected = pytest.mark.xfail(reason=row["bug"], raises=BugShown, strict=is_strict)
-            marks = [] if is_strict is None else [expected]
+            expected = pytest.mark.xfail(reason=row["bug"], raises=BugShown, strict=True)
+            marks = {"open": [expected], "fixed": []}[row["state"]]
             yield pytest.param(row["script"], id=f"{file.stem}:{row['script']}", marks=marks)
 
 
@@ -74,8 +73,6 @@ def test_the_promise_holds(script, tmp_path):
         pytest.skip(f"it can't mount here: {last}")
     if code and ("network namespace could not" in last or "must be run as root" in last):
         pytest.skip(f"it lacks the right or the tools here: {last}")
-    if code and "has no fanotify" in last:
-        pytest.skip(last)
     if code and re.search(r"set \w*FLEXGATE", last):
         pytest.skip(f"it needs an earlier release: {last}")
     assert code == 0, f"no verdict:\n{said[-4000:]}"

@@ -17,7 +17,7 @@ def check():
     cheap = lambda it: it.deliver("area", "area.toml", SETTINGS.replace("= 500", "= 1"))
     x = Site([battery("a", 0.8, 1, 0.05)], prepare=cheap)
     shares = "".join(f"{iso(x.at(n))},{1 if n < 1 else 0.1}\n" for n in range(-2, 130))
-    case = (x.folder("scheduler") / "input/transmission.m").read_text()
+    case = x.held("scheduler", "transmission.m")
     x.deliver("scheduler", "transmission.m", case.replace("3 0.01 ", "3 1 "))
     x.deliver("scheduler", "profiles.csv", "time,load\n" + shares)
     time.sleep(2)

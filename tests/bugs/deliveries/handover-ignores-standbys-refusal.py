@@ -2,11 +2,13 @@
 The operator runs `flexgate handover`.
 
 It may fail, but the outputs must stand. `--control` leaves out the late reading.
+The cut list has the revision of the whole one. With `--unmarked` it is the next, and has no marker, so the standby stays in doubt.
 """
 
+import sys
 import time
 
-from harness import CONTROL, iso, main, say
+from harness import CONTROL, iso, main
 from harness.formats import meter_text
 from harness.pair import running_on_two_batteries
 
@@ -15,7 +17,11 @@ def check():
     x = running_on_two_batteries()
     x.deliver("a", "switching.csv", "branch,closed\n", 7)
     time.sleep(1)
-    say("the standby answers", x.ack("b", x.deliver("b", "switching.csv", "branch,cl", 7)))
+    if "--unmarked" in sys.argv:
+        (x.folder("b") / "input/switching@8.csv").write_text("branch,cl")
+        x.expect("its refusal", lambda: "switching.csv" in x.status("b")["refused"])
+    elif (answer := x.ack("b", x.deliver("b", "switching.csv", "branch,cl", 7)))[0] != 409:
+        return False, f"the standby answers {answer}"
     if not CONTROL:
         x.deliver("a", "meter.csv", meter_text(iso(int(x.now()) - 60), 1.9, 0))
     time.sleep(3)

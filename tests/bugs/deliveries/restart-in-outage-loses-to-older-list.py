@@ -2,14 +2,15 @@
 
 While the registry is down, scheduler-2 gets a list. Scheduler-1 starts, gets a later one with line 2 out, and is restarted.
 Once the registry is back, the outage must stand. `--control` leaves out that restart.
-With `--plain` the lists have no numbers, so nothing orders them. If the outage loses, its scheduler must then raise an alarm.
+With `--plain` the lists have no numbers, so nothing orders them. Scheduler-2 then reaches the registry first,
+and scheduler-1 must refuse the outage with an alarm. Once it is delivered again, it must stand.
 """
 
 import signal
 import sys
 import time
 
-from harness import CONTROL, main, say
+from harness import CONTROL, main, say, until
 from harness.two_lines import NO_OUTAGES, TwoLines
 
 IS_PLAIN = "--plain" in sys.argv
@@ -30,12 +31,20 @@ def check():
     if not CONTROL:
         c.stop(one, how=signal.SIGTERM)
         c.start(one)
+    if IS_PLAIN:
+        c.links.cut([one], c.members)
     c.start(1, 2, 3)
-    time.sleep(20)
+    if IS_PLAIN:
+        c.expect("the first list", lambda: c.inputs().files["outages.csv"].by == two)
+        c.links.heal(reset=True)
+        is_told = lambda: "Deliver this one again" in c.health(one)[1]
+        if not until(is_told, 20) or not until(lambda: c.ping(1).scheduler_alarms, 10):
+            return False, f"the outage lost, and /health says {c.health(one)}"
+        say(put(one, "outages.csv", NO_OUTAGES + "branch,2,,\n", 20))
+    else:
+        time.sleep(20)
     flows = c.first_flows(c.gate())
-    alarms = list(c.ping(1).scheduler_alarms)
-    is_told = IS_PLAIN and any(it.startswith(f"{one}: outages.csv") for it in alarms)
-    return not flows.get("2") or is_told, f"MW by line: {flows}; alarms: {alarms}"
+    return not flows.get("2"), f"MW by line: {flows}; alarms: {list(c.ping(1).scheduler_alarms)}"
 
 
 main(check)

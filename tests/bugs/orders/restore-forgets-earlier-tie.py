@@ -1,9 +1,10 @@
 """B4, B11, by the manual's steps for a restore. Areas report their saved switches again, but only the last file's.
 
-After the backup, `t` reports that the hydro plant has gone to `u`. That file is saved and renamed. Later it reports
+After the backup, `t` reports that the hydro plant has gone to `u`. Later it reports
 a switch of its other tie. --control: the second file repeats the first's row.
 --disks: two disks are lost, in place of the restore, and the areas keep their `state` and restart.
---read-only: `t` can't write in its input folder. With --emptied too, the second file has no row.
+--read-only: `t` can't write in its input folder after its first start, but for `kept`.
+With --emptied too, the second file has no row.
 """
 
 import os
@@ -26,13 +27,12 @@ class Apart(Tied):
         super().launch(who, **user)
 
 
-def close_folder():
+def hand_to_nobody():
     if os.geteuid():
         raise Stuck("it must be run as root")
     TOP.chmod(0o755)
     processes.FLEXGATE = shutil.copy(FLEXGATE, TOP / "flexgate")
-    for user, folder in (NOBODY, "t"), (0, "t/input"):
-        subprocess.run(["chown", "-R", str(user), TOP / folder], check=True)
+    subprocess.run(["chown", "-R", str(NOBODY), TOP / "t"], check=True)
 
 
 def restart_areas(x):
@@ -45,9 +45,11 @@ def restart_areas(x):
 def check():
     x = Apart(has_shed=True)
     if IS_READ_ONLY:
-        close_folder()
+        hand_to_nobody()
     x.start_areas(*x.areas)
     x.wait_for_summaries()
+    if IS_READ_ONLY:
+        os.chown(TOP / "t/input", 0, 0)
     x.flexgate("admin", "back-up", x.state(x.leader()), "backup")
     if "--disks" in argv:
         x.stop(3)
@@ -65,8 +67,6 @@ def check():
         x.expect("the switch", lambda: x.view("t").ties[tie].feeder == "u")
         if IS_READ_ONLY:
             time.sleep(8)
-        else:
-            x.expect("its receipt", lambda: not (TOP / "t/input/ties.csv").exists())
 
     if "--disks" in argv:
         x.stop_all(SIGTERM)
