@@ -54,10 +54,19 @@ Waiting documents are judged in the order of their revisions, since a new case m
 The first version also sent each one to the registry, so that every 200 named a version there. `busy-feed-starves-solve` showed that to be wrong: at ten files a second and 30 ms from the replicas, the backlog grew until the cycle was skipped.
 Now one delivery has the highest that fit. Only a forecast whose rows the next one drops is sent as well, since the registry's history supplies those rows.
 
-Three uses of time remain, all by the replicas' clocks once those are known. A list that waited is refused if a case that came later moves its rows. And a restored registry gives out amendments again, so between two amendments of one number the earlier rule finds what it has lost. A feed's number needs no date.
+Three uses of time remain, all by the replicas' clocks once those are known. A list that waited is refused if a case that came later moves its rows. And a restored registry gives out amendments again, so between two such amendments of one number the earlier rule finds what it has lost. A revision that its sender chose needs no date ([restore-invents-amendment](bugs/restore-invents-amendment.md)).
 Lastly, a document that the registry never had gets 200 if it came before the one that replaced it, and otherwise 409. That changes no input.
+
+### Their seeded histories
+
+`crates/scheduler/src/deliveries/histories` runs two schedulers' shipping deliveries, on real folders, against the real ledger behind a link that delays and loses messages. The clock is paused, so a history of 60 steps takes a fraction of a second.
+It sends 18 documents of three files, some invalid, by `PUT` and by the folder, late and twice. Meanwhile schedulers stop, are cut off, start on wrong clocks and go back to backups, and the registry is restored.
+Each 200 must be true when it is given. After the faults, nothing that was taken may be lost, with no retry. No version may have bytes that weren't sent under that revision. Once all have been sent, each file's highest valid one must stand at both.
+
+Its first draft also demanded that no invalid document gets 200, and failed. That asks for more than the manual does: one that a higher revision replaced while it waited is never judged. The demand was dropped, and it is still checked that none ever stands.
+It leaves out plain names, an administrator's deliveries, lists that depend on a new case, power cuts and Raft. A seed fixes the faults, but not the order of the two schedulers' disk calls.
 
 ## Not done
 
-- A late forecast at a scheduler gets 409 even if it has a row that the higher one dropped, since the registry keeps one revision of each file. That row then comes from the forecast before.
+- A late forecast at a scheduler gets 409 even if it has a row that the higher one dropped, since the registry keeps one revision of each file. That row then comes from the forecast before ([late-forecast-adds-no-rows](bugs/late-forecast-adds-no-rows.md)).
 - The cost of polling was not measured on a machine with hundreds of areas.

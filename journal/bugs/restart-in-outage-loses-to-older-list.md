@@ -6,5 +6,6 @@ State: fixed. Rank 2.
 - **How it showed:** With the registry down, a scheduler started, got the later of two lists, and was restarted. The earlier list stood, with an alarm.
 - **Cause:** Every restart doubted a time that only the machine's clock had given.
 - **Fix:** The scheduler saves when its clock says that the machine booted, and doubts only if that has moved.
+- **Since documents:** Numbered lists need no clock. Of two plain ones that both got 202, the first to reach the registry stands, and the other is refused with an alarm. `--plain` shows that.
 - **Cost:** None.
 - **Test:** `tests/bugs/deliveries/restart-in-outage-loses-to-older-list.py`.

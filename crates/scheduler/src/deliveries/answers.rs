@@ -65,11 +65,12 @@ impl Role for Answers {
                     continue;
                 }
                 // It may be a retry of one that went to the other scheduler.
-                let search = self.0.history_from(&id.name, &shared.version);
+                let search = async {
+                    let had = self.0.history_from(&id.name, &shared.version).await?;
+                    self.0.lost_nothing(document, &had).await
+                };
                 match timeout(HISTORY_PATIENCE, search).await {
-                    Ok(Ok(had)) if self.0.state().was_in_time(document, &had) => {
-                        _ = self.0.state().saved.insert(id.clone())
-                    }
+                    Ok(Ok(true)) => _ = self.0.state().saved.insert(id.clone()),
                     _ => return Err(self.0.state().conflict(id)),
                 }
             }

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use super::ahead::Ahead;
+use super::direct::is_direct;
 use super::first::First;
 use super::lost::Lost;
 use super::offers::Offers;
@@ -212,10 +213,10 @@ impl State {
         let is_due = |Document { id, arrived, .. }: &&Document| {
             let standing = version.files.get(&id.name.file);
             let is_missed = |it: &InputFile| {
-                !is_amendment(it.revision, id.name.revision) || timestamp(*arrived) > it.dated
+                !is_unordered(it, id.name.revision) || timestamp(*arrived) > it.dated
             };
-            // One that the registry has had is due again after a restore. But amendments begin
-            // again then, so a lower one may be the later.
+            // One that the registry has had is due again after a restore. But some amendments
+            // begin again then, so a lower one may be the later.
             !self.is_late(id, version)
                 && (!self.is_saved(id, holdings) || standing.is_none_or(is_missed))
         };
@@ -223,9 +224,13 @@ impl State {
     }
 }
 
-/// Whether two revisions differ only in their amendments.
-pub fn is_amendment(one: Revision, other: Revision) -> bool {
-    (one.epoch, one.number) == (other.epoch, other.number)
+/// Whether a restore may have upset the order of a file and another revision. They then differ only
+/// in amendments which no sender chose, and which begin again after a restore.
+pub fn is_unordered(file: &InputFile, other: Revision) -> bool {
+    let number = |it: Revision| (it.epoch, it.number);
+    let is_given = |it: Revision| Numbering::gave(it) || number(it) == (0, 0);
+    number(file.revision) == number(other)
+        && (is_direct(file) || is_given(file.revision) || is_given(other))
 }
 
 /// `None` for a file that has been removed.

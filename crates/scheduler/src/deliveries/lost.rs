@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::desk::{Desk, is_amendment};
+use super::desk::{Desk, is_unordered};
 use super::direct::Changes;
 use super::{Deliveries, Shared, undated};
 use crate::inputs::FILES;
@@ -69,11 +69,13 @@ impl Kept {
         })
     }
 
-    /// Only a restore lowers a feed's number. Amendments begin again after one, so they show nothing:
-    /// then a file is lost if the registry has gone back in both its version and its date.
+    /// Only a restore lowers a revision. Where revisions show nothing, a file is lost if the registry
+    /// has gone back in both its version and its date.
     fn is_lost(&self, cluster: &str, now: Option<&InputFile>) -> bool {
         let own = &self.file;
-        let has_gone_back = |it: &InputFile| match is_amendment(it.revision, own.revision) {
+        let goes_by_date =
+            |it: &InputFile| is_unordered(it, own.revision) || is_unordered(own, it.revision);
+        let has_gone_back = |it: &InputFile| match goes_by_date(it) {
             true => it.version <= own.version && it.dated < own.dated,
             false => it.revision < own.revision,
         };

@@ -8,6 +8,8 @@ mod answers;
 mod desk;
 mod direct;
 mod first;
+#[cfg(test)]
+mod histories;
 mod lost;
 mod offers;
 mod settling;

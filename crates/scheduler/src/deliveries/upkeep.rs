@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use bytes::Bytes;
 use documents::{Document, Holdings, Id, Name};
 use ledger::InputFile;
 use tokio::task::spawn_blocking;
@@ -13,6 +14,7 @@ use tokio::time::timeout;
 use super::desk::{Desk, State, timestamp};
 use super::{Deliveries, HISTORY_PATIENCE, MOST_LOOKED_BACK, first};
 use crate::alarms::Alarms;
+use crate::inputs::{PROFILES, adds_rows};
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// How many refused documents of a file wait for other files to change.
@@ -27,26 +29,25 @@ impl Deliveries {
         loop {
             let (shared, holdings) = (desk.shared(), desk.kept.holdings());
             let mut late = BTreeMap::<_, Vec<_>>::new();
-            for id in holdings.documents().map(|it| &it.id) {
-                let state = desk.state();
+            for document in holdings.documents() {
+                let (state, id) = (desk.state(), &document.id);
                 let is_open = !state.is_saved(id, &holdings) && !state.passed.contains_key(id);
                 if is_open && state.is_late(id, &shared.version) {
-                    late.entry(&id.name.file).or_default().push(id);
+                    late.entry(&id.name.file).or_default().push(document);
                 }
             }
-            for (file, ids) in late {
-                let search = desk.history_from(&ids[0].name, &shared.version);
+            for (file, documents) in late {
+                let search = desk.history_from(&documents[0].id.name, &shared.version);
                 let Ok(Ok(had)) = timeout(HISTORY_PATIENCE, search).await else {
                     continue;
                 };
                 let version = shared.version.files.get(file).map_or(0, |it| it.version);
-                for id in ids {
-                    match holdings
-                        .get(id)
-                        .is_some_and(|it| desk.state().was_in_time(it, &had))
-                    {
-                        true => _ = desk.state().saved.insert(id.clone()),
-                        false => _ = desk.state().passed.insert(id.clone(), version),
+                for document in documents {
+                    let id = document.id.clone();
+                    match timeout(HISTORY_PATIENCE, desk.lost_nothing(document, &had)).await {
+                        Ok(Ok(true)) => _ = desk.state().saved.insert(id),
+                        Ok(Ok(false)) => _ = desk.state().passed.insert(id, version),
+                        _ => break,
                     }
                 }
                 desk.judged.send_replace(());
@@ -126,12 +127,34 @@ impl Desk {
         }
         Ok(had)
     }
+
+    /// Whether a document that the registry can no longer take has had all the effect that it would
+    /// have had in order. A forecast hasn't if the higher ones lack a row of its that is still to be used.
+    pub async fn lost_nothing(
+        &self,
+        document: &Document,
+        had: &[InputFile],
+    ) -> anyhow::Result<bool> {
+        let Id { name, digest } = &document.id;
+        let was_in_time = self.state().was_in_time(document, had);
+        if !was_in_time || name.file != PROFILES || had.iter().any(|it| it.digest == Some(*digest))
+        {
+            return Ok(was_in_time);
+        }
+        let higher = had.iter().rev().filter(|it| it.revision > name.revision);
+        let (higher, start) = (
+            Vec::from_iter(higher.filter_map(|it| it.digest)),
+            self.state().reader.start,
+        );
+        let own = Bytes::from_owner(document.bytes.clone());
+        Ok(!adds_rows(&self.client, own, &higher, start).await?)
+    }
 }
 
 impl State {
     /// Whether the registry has `had` it, or a higher revision that came after it. The other scheduler
     /// may have sent only that one. The dates decide the answer and the alarm, but not what stands.
-    pub fn was_in_time(&self, Document { id, arrived, .. }: &Document, had: &[InputFile]) -> bool {
+    fn was_in_time(&self, Document { id, arrived, .. }: &Document, had: &[InputFile]) -> bool {
         match had.iter().rfind(|it| it.revision >= id.name.revision) {
             Some(same) if same.revision == id.name.revision => same.digest == Some(id.digest),
             _ if self.overtaken.contains(id) || self.causes.contains_key(id) => false,

@@ -11,6 +11,7 @@ use grid::{Forecast, PERIOD};
 use jiff::Timestamp;
 use ledger::{Cycle, InputFile};
 use protocol::Client;
+use summary::Digest;
 use tokio::task::spawn_blocking;
 
 use super::{Inputs, PROFILES, profiles};
@@ -82,6 +83,29 @@ impl Inputs {
             ..self.clone()
         }
     }
+}
+
+/// Whether a forecast has a row from `start` on that none of these `others` in the registry has.
+pub(crate) async fn adds_rows(
+    client: &Client,
+    own: Bytes,
+    others: &[Digest],
+    start: Timestamp,
+) -> anyhow::Result<bool> {
+    let Ok(own) = read(own).await else {
+        return Ok(false);
+    };
+    let times = (0..own.periods as i32).map(|it| own.start + PERIOD * it);
+    let mut times = Vec::from_iter(times.filter(|it| *it >= start));
+    for &digest in others {
+        if times.is_empty() {
+            break;
+        }
+        if let Ok(other) = read(client.fetch(&[digest]).await?.concat().into()).await {
+            times.retain(|it| other.rows(*it, 1).is_err());
+        }
+    }
+    Ok(!times.is_empty())
 }
 
 /// The forecast that this one replaced, unless there was none, or the history leaves that in doubt.

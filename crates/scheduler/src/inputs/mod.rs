@@ -31,6 +31,7 @@ use optimiser::{Bus, Transmission};
 
 use crate::deliveries::undated;
 use contingencies::Contingencies;
+pub(crate) use dropped::adds_rows;
 pub(crate) use origins::Origin;
 use outages::Outage;
 pub(crate) use reader::{InputReader, MOST_NEW_BYTES};
