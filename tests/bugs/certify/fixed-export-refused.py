@@ -1,6 +1,6 @@
 """A lawful area gets a set.
 
-A cable leads to 3.3 MW of fixed generation and 3 MW of load, with errors of 8% and 20%. By power flow, the worst of those takes it to 96%.
+A cable leads to 4 MW of fixed generation and 3 MW of load, with errors of 8% and 20%. By power flow, the worst of those takes it to 96%.
 With `--control` it is 90%.
 """
 
@@ -17,12 +17,12 @@ def worst_current():
         voltage = complex(root)
         for _ in range(50):
             voltage = root + CABLE * (given / voltage).conjugate()
-        assert 0.91 < abs(voltage) < 1.09
+        assert 0.91 < abs(voltage) < 1.1
         return abs(given / voltage)
 
-    errors = [cmath.rect(ERROR * (3.3 + abs(3 + 0.9j)), n * cmath.tau / 360) for n in range(360)]
+    errors = [cmath.rect(ERROR * (4 + abs(3 + 0.9j)), n * cmath.tau / 360) for n in range(360)]
     return max(
-        current(3.3 * sun - (3 + 0.9j) + it, root)
+        current(4 * sun - (3 + 0.9j) + it, root)
         for it in errors
         for sun in (1.2, 0.8)
         for root in BAND
@@ -38,7 +38,7 @@ def check():
         "mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0 0 0 0 1 1 0 20 1 1.1 0.9; 3 1 0 0 0 0 1 1 0 20 1 1.1 0.9];\n"
         "mpc.gen = [1 0 0 999 -999 1 1 1 999 -999];\n"
         f"mpc.branch = [1 2 {CABLE.real} {CABLE.imag} 0 {worst_current() / share} 0 0 0 0 1 -360 360; 1 3 0.001 0.002 0 2 0 0 0 0 1 -360 360];\n",
-        "devices.csv": "id,bus,kind,p_mw,q_mvar\nroofs,2,load,-3.3,0\nhomes,2,load,3,0.9\npv,3,solar,1,0.3\n",
+        "devices.csv": "id,bus,kind,p_mw,q_mvar\nroofs,2,load,-4,0\nhomes,2,load,3,0.9\npv,3,solar,1,0.3\n",
         "profiles.csv": "time\n" + "".join(f"{iso(1811844000 + 900 * n)}\n" for n in range(96)),
     }
     for name, text in files.items():
