@@ -141,7 +141,10 @@ impl Deliveries {
         self.audit.rotten.extend(rotten);
         for it in &mut owed {
             let has_it = self.stands(&it.sent, &ids);
-            it.is_on[copy] &= has_it || !self.stands(&it.sent, &self.audit.rotten);
+            // That it has rotted on one disk is no excuse for the other.
+            let mut others = self.audit.rotten.clone();
+            others.retain(|id| *id != it.sent.id);
+            it.is_on[copy] &= has_it || !self.stands(&it.sent, &others);
             if it.is_on[copy] && !has_it {
                 let name = &it.sent.id.name;
                 self.fail(format!("2: {name} got 200, and is not on disk {copy}"));
@@ -174,9 +177,14 @@ impl Deliveries {
                     && (status.uncertified.is_some() || !status.refused.is_empty())
             }
         };
-        // An older revision is as good as a newer one that has the same bytes.
+        // An older revision is as good as a newer one that has the same bytes, if that was delivered.
+        let was_delivered = |id: &Id| {
+            let is_noted = self.audit.noted.get(&id.name.file) >= Some(&id.name.revision);
+            is_noted || used.contains(id) || self.audit.owes(id)
+        };
         let made = self.senders.made.iter().map(|it| it.id.clone());
-        let used = Vec::from_iter(made.filter(|it| used.iter().any(|own| own.digest == it.digest)));
+        let alike = made.filter(|it| used.iter().any(|own| own.digest == it.digest));
+        let used = Vec::from_iter(alike.filter(was_delivered));
         let undone = self.audit.owed.iter().filter(|it| {
             (it.is_noted || it.is_on[copy]) && !self.stands(&it.sent, &used) && !holds(&it.sent)
         });
