@@ -9,3 +9,4 @@ State: fixed. Rank 2.
 - **Cost:** A failure takes twice as long after such a change. Evidence from before version 7 holds no efficiencies, and gets no such try. The tester's 7,216 series were not run again.
 - **Test:** `tests/bugs/certify/mending-misses-outputs.py`, seen to fail without the fix.
 - **Reopened:** Mending went period by period, so it never charged a store for a later peak (`tests/bugs/certify/mending-misses-preparation.py`). It now [steps back](../outputs-proved-afresh.md#stepping-back), up to 48 times, which a failure pays for in time. `earlier_periods_charge_a_store_for_a_new_peak` fails without that. It is still a local search of equations that aren't convex.
+- **Reopened again:** Once outputs were the cheapest, other series had outputs that still fitted after a new efficiency, and the script found one that was refused. As a last resort, `dispatch` now starts from the cheapest outputs at the proved efficiencies. A live area doesn't.

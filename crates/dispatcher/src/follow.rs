@@ -109,6 +109,19 @@ impl Course<'_> {
         (other.filter(|it| it.outputs.len() > own.outputs.len())).unwrap_or(own)
     }
 
+    /// Mends the cheapest outputs that the stores' proved efficiencies give, if those have changed.
+    /// They may still fit where no blend does.
+    pub fn follow_former_outputs(&self, exchanges: &[[f64; 2]]) -> Option<Outputs> {
+        let proved = blender::with_proved_efficiencies(self.day, self.evidence)?;
+        let former = Course {
+            day: &proved,
+            ..*self
+        };
+        let blends = former.follow_exactly(exchanges).whole().ok()?;
+        let starts = former.cheapest(exchanges, blends);
+        Mending::follow(self, exchanges, &starts).whole().ok()
+    }
+
     /// With `mends`, it turns to mending only where blends alone don't get through.
     pub fn follow_exactly(&self, exchanges: &[[f64; 2]]) -> Carried {
         let blended = Self {
@@ -142,7 +155,7 @@ impl Course<'_> {
     /// meets a limit. A second try then spreads them over the periods before.
     fn follow_once(&self, exchanges: &[[f64; 2]]) -> Carried {
         if self.mends {
-            return Mending::follow(self, exchanges);
+            return Mending::follow(self, exchanges, &[]);
         }
         let (mut first, mut second) = (Try::default(), Try::default());
         let failure = self.judge(exchanges, &[], &mut first).err();

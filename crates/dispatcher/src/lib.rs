@@ -175,7 +175,13 @@ pub fn dispatch_at(
             outputs = follow(course);
         }
     }
-    let (blends, is_cheap) = (outputs?, course.may_be_cheap(exchanges));
+    let former = |failure| {
+        // Trades across a tap's steps are judged on blends alone.
+        let may_try = course.mends && apart.is_none() && !day.may_trade_across_steps();
+        let found = may_try.then(|| course.follow_former_outputs(exchanges));
+        found.flatten().ok_or(failure)
+    };
+    let (blends, is_cheap) = (outputs.or_else(former)?, course.may_be_cheap(exchanges));
     course.check_trade(exchanges, is_cheap)?;
     let day = apart.as_ref().unwrap_or(day);
     Ok(match is_cheap {

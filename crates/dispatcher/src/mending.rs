@@ -29,6 +29,7 @@ type Room<'a> = Option<(&'a Reserves, f64)>;
 pub struct Mending<'a> {
     course: &'a Course<'a>,
     exchanges: &'a [[f64; 2]],
+    starts: &'a [Vec<Complex>],
     afresh: &'a Afresh<'a>,
     may_spend: &'a dyn Fn(usize) -> bool,
     done: Try,
@@ -40,7 +41,8 @@ pub struct Mending<'a> {
 }
 
 impl Mending<'_> {
-    pub fn follow(course: &Course, exchanges: &[[f64; 2]]) -> Carried {
+    /// It starts from the outputs in `starts`, and in later periods from the blends.
+    pub fn follow(course: &Course, exchanges: &[[f64; 2]], starts: &[Vec<Complex>]) -> Carried {
         let spent = Cell::new(0);
         let may_spend = |work| {
             spent.set(spent.get() + work);
@@ -50,6 +52,7 @@ impl Mending<'_> {
             may_spend: &may_spend,
             course,
             exchanges,
+            starts,
             afresh: &course.afresh(),
             done: Try::default(),
             devices: vec![Devices::new(course.day)],
@@ -77,7 +80,12 @@ impl Mending<'_> {
         let course = self.course;
         course.aim(self.done.outputs.len(), |first, mut lanes, flows| {
             let mut periods = (first..).zip(&mut lanes);
-            periods.try_for_each(|(period, lane)| self.carry(period, lane, flows))
+            periods.try_for_each(|(period, lane)| {
+                if let Some(start) = self.starts.get(period) {
+                    lane.outputs.clone_from(start);
+                }
+                self.carry(period, lane, flows)
+            })
         })
     }
 
