@@ -320,6 +320,8 @@ impl Player {
             patience
                 .wait("the replicas' recovery", faults.probes.whole())
                 .await?;
+            // The statement needs the last period's readings.
+            control.followed().await?;
             self.stage.check_deliveries().await?;
             let mut replay = replay.lock().await;
             patience
