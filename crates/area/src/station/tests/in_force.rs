@@ -307,3 +307,31 @@ async fn a_forecast_that_rolls_on_may_gain_a_column_or_change_its_letter_case() 
         }
     }
 }
+
+#[test]
+fn of_two_files_that_come_at_once_and_are_each_valid_only_alone_one_is_refused() {
+    let rig = Rig::with_readings();
+    let others = DEVICES.lines().filter(|it| !it.trim().starts_with("farm,"));
+    let without = Vec::from_iter(others).join("\n");
+    for round in 0..1500 {
+        rig.put("outages.csv", "id\n");
+        rig.put("devices.csv", DEVICES);
+        let sends =
+            [("devices.csv", &*without), ("outages.csv", "id\nfarm")].map(|(file, text)| {
+                let document = (rig.next_name(file).to_string(), text.as_bytes().into());
+                let inlet = rig.station.inlet().clone();
+                async move { inlet.send(vec![document]).await }
+            });
+        // One that is taken waits for its note, so a refusal comes first.
+        let first = finish(async {
+            let mut sends = tokio::task::JoinSet::from_iter(sends);
+            sends.join_next().await.unwrap().unwrap()
+        });
+        assert!(
+            matches!(first[..], [Answer::Invalid(_)]),
+            "{round}: {first:?}"
+        );
+        take_in(&rig.station);
+        assert!(rig.in_force().refused.is_empty(), "{round}");
+    }
+}
