@@ -14,12 +14,13 @@ use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use station::outputs::HEADER;
+use station::{Config, Status};
 use tokio::net::TcpListener;
 use tokio_stream::wrappers::WatchStream;
 use tokio_stream::{Stream, StreamExt};
 
-use crate::station::{HEADER, Station};
-use crate::{Config, Status};
+use crate::runner::Station;
 
 /// Starts the listeners that the config asks for.
 pub async fn start(config: &Config, station: &Arc<Station>) -> anyhow::Result<()> {

@@ -3,16 +3,9 @@
 //! The [`agent`] keeps the area's promises to the registry. The station behind it reads the input
 //! folder, runs the numerics and writes the outputs.
 
-pub mod agent;
 mod api;
-mod archive;
-mod config;
-mod depot;
-mod enrolment;
-mod operator;
 mod os;
-pub mod station;
-mod status;
+pub mod runner;
 mod turns;
 
 use std::panic::AssertUnwindSafe;
@@ -20,28 +13,20 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use agent::Site;
 use anyhow::{anyhow, ensure};
 use disk::RealDisk;
 use documents::Kept;
 use futures::FutureExt;
 use grid::Day;
 use ledger::AreaView;
+use proofs::depot::Depot;
 use protocol::pair::{LOCAL, Link, Listener};
 use protocol::{Client, Role};
+use station::{Config, Standby};
 
-use agent::Site;
-#[cfg(test)]
-use archive::reprove;
-pub use archive::reprove_with;
-pub use config::{Config, MaxAge, Standby};
-use depot::Depot;
-pub use depot::retrieve;
-pub use enrolment::{Tie, first_fallback, limits, terms};
-pub use operator::{CONFIG, areas_in, configs_at, run_all};
 pub use os::SOLVER_THREAD;
-use station::{Remote, Share, Station, Surroundings};
-pub use station::{files_in_force, read_area, read_files, read_in_force, telecontrol, with_lists};
-pub use status::{Alarm, Reported, Status, status_path};
+use runner::{Remote, Share, Station, Surroundings, telecontrol};
 pub use turns::pass_over;
 
 /// How long the local API runs on after a stop, to tell its subscribers of the withdrawal.
@@ -55,7 +40,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     // Even to withdraw outputs from such a folder would replace an input.
     config.check_outputs()?;
     let config = config.anchored()?;
-    start(&config).inspect_err(|cause| station::stop_early(&config, &format!("{cause:#}")))
+    start(&config).inspect_err(|cause| runner::stop_early(&config, &format!("{cause:#}")))
 }
 
 fn start(config: &Config) -> anyhow::Result<()> {
@@ -111,7 +96,7 @@ pub async fn hand_over(mut config: Config, folder: &Path, limit: Duration) -> an
         Arc::new(Link::new(identity)?),
         identity.holder()?.identity.name,
     );
-    station::hand_over(&area, &client, &Remote { link, address }, limit).await
+    runner::hand_over(&area, &client, &Remote { link, address }, limit).await
 }
 
 /// As [`run`], within the caller's runtime and through any client.

@@ -98,8 +98,8 @@ impl Addresses for Routes {
         self.ports[replica].address
     }
 
-    fn standby(&self, copy: Node) -> Option<area::Standby> {
-        self.copies.get(&copy).map(|(port, peer)| area::Standby {
+    fn standby(&self, copy: Node) -> Option<station::Standby> {
+        self.copies.get(&copy).map(|(port, peer)| station::Standby {
             listen: port.address.to_string(),
             peer: peer.to_string(),
         })

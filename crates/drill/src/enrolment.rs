@@ -62,9 +62,9 @@ fn read_area(fleet: &Fleet, index: usize, start: Timestamp) -> Result<(Enrol, us
         "area.toml has the id {:?}, which must be its folder's name",
         area.settings.id
     );
-    let mut limits = area::limits(&area)?;
+    let mut limits = agent::limits(&area)?;
     let mut allow = |changed: &grid::Area| {
-        let wider = area::limits(changed)
+        let wider = agent::limits(changed)
             .ok()
             .filter(|it| it.p_mw[1] > limits.p_mw[1]);
         limits = wider.unwrap_or(limits);
@@ -100,9 +100,9 @@ fn read_area(fleet: &Fleet, index: usize, start: Timestamp) -> Result<(Enrol, us
         operator: area.settings.operator.clone(),
         terms: Terms {
             limits: Some(limits),
-            ..area::terms(&area)
+            ..agent::terms(&area)
         },
-        fallback: area::first_fallback(&area, start, &fleet.ties_of(index), &fed)?,
+        fallback: agent::first_fallback(&area, start, &fleet.ties_of(index), &fed)?,
     };
     Ok((enrol, (area.forecast.periods + 1).saturating_sub(periods())))
 }

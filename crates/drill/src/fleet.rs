@@ -144,8 +144,8 @@ impl Fleet {
     }
 
     /// The same, as its config lists them.
-    pub fn ties_of(&self, area: usize) -> Vec<area::Tie> {
-        let ties = self.ends_of(area).map(|(tie, branch)| area::Tie {
+    pub fn ties_of(&self, area: usize) -> Vec<agent::Tie> {
+        let ties = self.ends_of(area).map(|(tie, branch)| agent::Tie {
             tie: self.ties[tie].id.clone(),
             branch: branch.into(),
         });

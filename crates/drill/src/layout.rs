@@ -36,7 +36,7 @@ pub trait Addresses: Sync {
     /// Every replica's address, as a process dials it, or with `None` the administrator.
     fn replicas(&self, from: Option<Node>) -> Vec<String>;
     /// How one of an area's two copies reaches the other.
-    fn standby(&self, _copy: Node) -> Option<area::Standby> {
+    fn standby(&self, _copy: Node) -> Option<station::Standby> {
         None
     }
 }
@@ -207,20 +207,20 @@ impl Layout {
         }
     }
 
-    fn area(&self, index: usize, connection: Connection, options: &Options) -> area::Config {
-        area::Config {
+    fn area(&self, index: usize, connection: Connection, options: &Options) -> station::Config {
+        station::Config {
             threads: options.area_threads,
             coarse: options.coarse,
             gate_waits: self.fleet.gates_wait(),
             trial: true,
             outputs: Some(OUTPUTS.into()),
             ties: self.fleet.ties_of(index),
-            max_age: area::MaxAge {
+            max_age: station::MaxAge {
                 forecast_s: NO_AGE_LIMIT_S,
                 meter_s: NO_AGE_LIMIT_S,
                 charge_s: NO_AGE_LIMIT_S,
             },
-            ..area::Config::new(INPUT.into(), STATE.into(), connection)
+            ..station::Config::new(INPUT.into(), STATE.into(), connection)
         }
     }
 

@@ -126,13 +126,13 @@ impl Addresses for Placement {
         replicas.map(|&it| self.address(it)).collect()
     }
 
-    fn standby(&self, copy: Node) -> Option<area::Standby> {
+    fn standby(&self, copy: Node) -> Option<station::Standby> {
         let other = match copy {
             Node::Area(area) => Node::Copy(area),
             Node::Copy(area) => Node::Area(area),
             _ => return None,
         };
-        self.ports.contains_key(&copy).then(|| area::Standby {
+        self.ports.contains_key(&copy).then(|| station::Standby {
             listen: self.listens_at(copy).to_string(),
             peer: self.address(other),
         })

@@ -26,7 +26,7 @@ impl Folders {
     /// made it and read the files otherwise, since its margins may then be too small.
     pub fn read(&self) -> anyhow::Result<(Day, Summary, Evidence)> {
         let (summary, evidence, conditions) = self.saved()?;
-        let files = area::read_files(&self.area)?;
+        let files = station::inputs::read_files(&self.area)?;
         let mut day = files.day_as(Edition::Current, &conditions)?;
         recheck::check_area(&day, &summary)?;
         let basis = evidence.basis_for(&files)?;
@@ -49,7 +49,7 @@ impl Folders {
     /// Proves the summary again, for the day that the files meant to the release that made it.
     pub fn prove(&self, options: Options) -> anyhow::Result<Verdict> {
         let (summary, evidence, conditions) = self.saved()?;
-        let files = area::read_files(&self.area)?;
+        let files = station::inputs::read_files(&self.area)?;
         let basis = evidence.basis_for(&files)?;
         Ok(recheck::prove(
             (&files, &conditions),
@@ -65,7 +65,11 @@ impl Folders {
             Ok(Evidence::from_bytes(bytes, None)?)
         })?;
         let conditions = Conditions::new(summary.periods[0].start, summary.periods.len());
-        Ok((summary, evidence, area::with_lists(&self.area, conditions)?))
+        Ok((
+            summary,
+            evidence,
+            station::inputs::with_lists(&self.area, conditions)?,
+        ))
     }
 }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use area::telecontrol::Picture;
 use jiff::Timestamp;
+use station::telecontrol::Picture;
 
 /// How long an answer counts, from when it was asked for. So one that was held up on its way, or while
 /// the gateway was paused, vouches for nothing.

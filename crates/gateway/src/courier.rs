@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use area::telecontrol::{
+use jiff::Timestamp;
+use station::telecontrol::{
     DevicePoint, Picture, PointId, PointReading, Readings, Receipt, Switchgear,
 };
-use jiff::Timestamp;
 
 use crate::Config;
 use crate::gauge::{Gauge, Reading, Rules};

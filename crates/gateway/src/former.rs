@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use area::telecontrol::PointId;
 use disk::{Disk, Format};
+use station::telecontrol::PointId;
 
 use crate::hub::Hub;
 

@@ -2,9 +2,9 @@
 
 use std::time::Instant;
 
-use area::telecontrol::PointState;
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
+use station::telecontrol::PointState;
 
 use crate::points::Point;
 use crate::wire::asdu::{Object, Value, quality};

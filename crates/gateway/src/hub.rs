@@ -5,10 +5,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use area::telecontrol::{DevicePoint, Masters, Picture};
 use grid::PERIOD;
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
+use station::telecontrol::{DevicePoint, Masters, Picture};
 use summary::Digest;
 use tokio::sync::Notify;
 

@@ -9,10 +9,10 @@ use crate::Config;
 use crate::points::Names;
 
 /// By ID. Their paths no longer depend on where their files are.
-pub type Sites = BTreeMap<String, area::Config>;
+pub type Sites = BTreeMap<String, station::Config>;
 
-fn read(file: &Path) -> Result<(String, area::Config)> {
-    let mut site: area::Config = toml::from_str(&std::fs::read_to_string(file)?)?;
+fn read(file: &Path) -> Result<(String, station::Config)> {
+    let mut site: station::Config = toml::from_str(&std::fs::read_to_string(file)?)?;
     let keys = &mut site.registry.identity.0;
     for path in [&mut site.folder, &mut site.state, keys] {
         *path = file.with_file_name("").join(&path);
@@ -24,7 +24,7 @@ fn read(file: &Path) -> Result<(String, area::Config)> {
 pub fn find(config: &Config, problems: &mut Vec<String>) -> Result<Sites> {
     let mut sites = Sites::new();
     for path in &config.areas {
-        for file in area::configs_at(path)? {
+        for file in pool::configs_at(path)? {
             match read(&file).with_context(|| file.display().to_string()) {
                 Ok((id, site)) => ensure!(
                     sites.insert(id.clone(), site).is_none(),
@@ -37,12 +37,12 @@ pub fn find(config: &Config, problems: &mut Vec<String>) -> Result<Sites> {
     Ok(sites)
 }
 
-pub fn names(id: &str, site: &area::Config) -> Result<Names> {
+pub fn names(id: &str, site: &station::Config) -> Result<Names> {
     Names::read(site).with_context(|| format!("the folder of {id}"))
 }
 
 /// The ports of other machines at which it may have a copy.
-pub fn peers(config: &Config, site: &area::Config) -> Vec<String> {
+pub fn peers(config: &Config, site: &station::Config) -> Vec<String> {
     match &site.standby {
         Some(standby) => vec![standby.peer.clone()],
         None => config.peers.clone(),

@@ -2,10 +2,10 @@
 
 use std::collections::HashMap;
 
-use area::telecontrol::{Period, Picture};
 use grid::PERIOD;
 use jiff::Timestamp;
 use ledger::Verdict;
+use station::telecontrol::{Period, Picture};
 
 use crate::points::{Figure, Flag, Order};
 

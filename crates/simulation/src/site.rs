@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use area::agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
+use agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
 use disk::Disk;
 use drill::Rogue;
 use jiff::{SignedDuration, Timestamp};
@@ -69,7 +69,7 @@ impl BoxSite {
         let host = self.plant().host.clone();
         match host {
             Some(host) => host.run(area, client, disk).await,
-            None => area::agent::run(area, client, disk, &Arc::new(self.clone()), true).await,
+            None => agent::run(area, client, disk, &Arc::new(self.clone()), true).await,
         }
     }
 

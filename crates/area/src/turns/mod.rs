@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::thread::futex;
+use station::Urgency;
 
 pub const LEASE: Duration = Duration::from_secs(1);
 /// A claim that waits is woken when its turn comes. It also wakes this often, to renew itself.
@@ -33,24 +34,6 @@ const SLOTS: usize = 1024;
 /// start of so many times their summary's time, unlike a fixed order, can't starve the quick ones.
 const HEAD_START: u32 = 4;
 const LONGEST_HEAD_START: Duration = Duration::from_mins(1);
-
-/// Every claim of one urgency ranks before all those of the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
-    Verification,
-    /// It takes milliseconds, and holds up the outputs or the fallback.
-    Errand,
-    /// A coarse summary, for an area whose full one might miss the gate.
-    Stopgap,
-    /// The area would fall back if the gate closed now.
-    FirstSummary,
-    /// It has a coarse summary.
-    Refinement,
-    /// Outputs for the periods after the first, which nobody follows.
-    Outlook,
-    /// Its input keeps changing, so this work will probably be abandoned.
-    Speculation,
-}
 
 #[derive(Clone, Copy)]
 pub struct Board {

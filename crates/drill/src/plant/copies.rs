@@ -19,9 +19,9 @@ pub struct Copies {
 }
 
 fn saved_version(home: &Path) -> Option<u64> {
-    let bytes = fs::read(area::status_path(&home.join(STATE))).ok()?;
+    let bytes = fs::read(station::status_path(&home.join(STATE))).ok()?;
     Some(
-        serde_json::from_slice::<area::Status>(&bytes)
+        serde_json::from_slice::<station::Status>(&bytes)
             .ok()?
             .saved?
             .version,

@@ -83,7 +83,7 @@ struct Post {
 pub struct Seen {
     /// Which of its copies is followed.
     pub copy: usize,
-    pub status: Option<area::Status>,
+    pub status: Option<station::Status>,
     /// The end of the last period that has passed.
     pub time: Timestamp,
     /// The same, when the area last wrote a whole set of output files.

@@ -201,7 +201,7 @@ impl Site {
             news |= news::STATUS | news::ANY_OUTPUTS;
         }
         if news & news::STATUS != 0 {
-            let bytes = fs::read(area::status_path(&self.home.join(STATE)));
+            let bytes = fs::read(station::status_path(&self.home.join(STATE)));
             self.seen.status = serde_json::from_slice(&bytes.unwrap_or_default()).ok();
         }
         if here < self.layout.fleet.copies(self.area).count() && self.take_over(plant)? {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
-use area::{Config, Standby};
 use futures::{StreamExt, TryStreamExt, stream};
+use station::{Config, Standby};
 
 use crate::config::{enter, read};
 
@@ -73,12 +73,12 @@ pub fn run_all(args: AllArgs, log_json: bool) -> Result<()> {
         let listen = args.listen.unwrap_or(format!("0.0.0.0:{port}"));
         anyhow::Ok(Standby { listen, peer })
     });
-    block_on(area::run_all(&args.folder, standby.transpose()?, log_json))
+    block_on(pool::run_all(&args.folder, standby.transpose()?, log_json))
 }
 
 pub fn hand_over(args: HandoverArgs) -> Result<()> {
     let path = std::path::absolute(&args.path)?;
-    let files = area::configs_at(&path)?;
+    let files = pool::configs_at(&path)?;
     // A socket's path may have only about 100 bytes.
     let top = path.ancestors().find(|it| it.is_dir()).unwrap_or(&path);
     std::env::set_current_dir(top)?;

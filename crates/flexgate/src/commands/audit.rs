@@ -161,7 +161,7 @@ impl Evidence {
 
 /// Returns the area whose summary it proved.
 fn prove_again(schedule: &Schedule, proof: &Path, proving: &Proving) -> Result<String> {
-    let (verdict, digest) = proving.run(|options| area::reprove_with(proof, options))?;
+    let (verdict, digest) = proving.run(|options| proofs::archive::reprove_with(proof, options))?;
     // Only its own label says that an earlier release made a proof. The schedule's ID vouches for its age.
     let labelled = match verdict.validity {
         grid::Validity::Outdated(grid::Edition::Fifth) => 5,

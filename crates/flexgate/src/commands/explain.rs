@@ -42,7 +42,7 @@ pub fn run(args: Args) -> Result<()> {
     // An area's folder often has the area's name.
     let asks_cluster = args.cluster.is_named() || args.cycle.is_some();
     if folder.is_dir() && (!asks_cluster || args.summary.is_some()) {
-        let area = area::read_area(folder)?;
+        let area = station::inputs::read_area(folder)?;
         let summary = args
             .summary
             .map(|it| saved::read_summary(&it.join(saved::SUMMARY)));
@@ -54,7 +54,7 @@ pub fn run(args: Args) -> Result<()> {
                 Conditions::new(area.forecast.start, area.forecast.periods.min(wanted))
             }
         };
-        let conditions = area::with_lists(folder, conditions)?;
+        let conditions = station::inputs::with_lists(folder, conditions)?;
         return limits(&area.day(&conditions)?, summary, args.period);
     }
     ensure!(
@@ -83,7 +83,7 @@ pub fn run(args: Args) -> Result<()> {
         };
         Ok((view, summary))
     })?;
-    match crate::config::enter::<area::Config>(args.cluster.config()) {
+    match crate::config::enter::<station::Config>(args.cluster.config()) {
         Ok(config) => limits(&*area::present_day(&config, &view)?, summary, args.period),
         Err(_) => {
             println!("To see what limits its set, run this with the area's own config file.");

@@ -88,7 +88,7 @@ fn of_area(folder: &Path, out: Option<&Path>) -> Result<()> {
         };
         println!("  {name}  {} bytes, {state}", document.bytes.len());
     }
-    let files = area::read_in_force(folder)?.with_context(unused)?;
+    let files = station::inputs::read_in_force(folder)?.with_context(unused)?;
     let Some(out) = out else { return Ok(()) };
     let is_free = out.read_dir().map_or(true, |mut it| it.next().is_none());
     ensure!(is_free, "{} isn't empty: name a new folder", out.display());

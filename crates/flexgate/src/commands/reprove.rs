@@ -17,7 +17,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let (verdict, digest) = args
         .proving
-        .run(|options| area::reprove_with(&args.file, options))?;
+        .run(|options| proofs::archive::reprove_with(&args.file, options))?;
     conclude(&verdict)?;
     let summary = verdict.certified.summary();
     println!(

@@ -22,13 +22,13 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let out = std::path::absolute(&args.out)?;
-    let config: area::Config = crate::config::enter(&args.config)?;
+    let config: station::Config = crate::config::enter(&args.config)?;
     let store = (config.archive_store).context("the config file has no archive_store")?;
     let area = match args.area {
         Some(area) => area,
         None => config.registry.identity.holder()?.identity.name,
     };
-    let proof = area::retrieve(&store, &area, &args.name, &out)?;
+    let proof = proofs::depot::retrieve(&store, &area, &args.name, &out)?;
     println!("wrote {}", proof.display());
     Ok(())
 }

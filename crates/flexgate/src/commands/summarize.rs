@@ -49,10 +49,10 @@ pub fn default_threads() -> usize {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let files = area::read_files(&args.area)?;
+    let files = station::inputs::read_files(&args.area)?;
     let area = Area::parse(&files)?;
     let start = args.start.unwrap_or(area.forecast.start);
-    let conditions = area::with_lists(&args.area, Conditions::new(start, args.periods))?;
+    let conditions = station::inputs::with_lists(&args.area, Conditions::new(start, args.periods))?;
     let day = area.day(&conditions)?;
     let settings = Settings {
         quality: if args.coarse {

@@ -21,11 +21,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let area = area::read_area(&args.area)?;
+    let area = station::inputs::read_area(&args.area)?;
     let start = args.start.unwrap_or(area.forecast.start);
     let available = area.forecast.periods - area.forecast.rows(start, 1)?.start;
     let conditions = Conditions::new(start, args.periods.unwrap_or(available.min(DAY)));
-    let mut survey = area.survey(&area::with_lists(&args.area, conditions)?)?;
+    let mut survey = area.survey(&station::inputs::with_lists(&args.area, conditions)?)?;
     if available < DAY {
         let cause = format!("it has {available} periods, and a cycle needs {DAY}");
         survey

@@ -9,9 +9,9 @@ mod tests;
 use std::collections::HashMap;
 use std::fmt;
 
-use area::telecontrol::{PointId, PointKind};
 use grid::table::{Row, Table};
 use grid::{Error, Problems, Reference, Result};
+use station::telecontrol::{PointId, PointKind};
 
 pub use draft::{Extra, draft};
 pub use names::Names;

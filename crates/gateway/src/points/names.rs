@@ -16,9 +16,9 @@ pub struct Names {
 }
 
 impl Names {
-    pub fn read(config: &area::Config) -> grid::Result<Self> {
-        let area = area::read_area(&config.folder)?;
-        let tie = |it: &area::Tie| (it.tie.clone(), area.branches().row(&it.branch).ok());
+    pub fn read(config: &station::Config) -> grid::Result<Self> {
+        let area = station::inputs::read_area(&config.folder)?;
+        let tie = |it: &agent::Tie| (it.tie.clone(), area.branches().row(&it.branch).ok());
         Ok(Self {
             devices: Vec::from_iter(area.devices.iter().map(|it| (it.id.clone(), it.kind))),
             branches: area.branches().clone(),

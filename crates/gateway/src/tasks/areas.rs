@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use area::telecontrol::{Outlook, Request, local_address};
 use disk::{Disk, Format};
 use protocol::Transport;
 use protocol::pair::Link;
 use serde::de::DeserializeOwned;
+use station::telecontrol::{Outlook, Request, local_address};
 use tokio::time::{sleep, timeout};
 
 use super::Failure;
@@ -38,7 +38,7 @@ pub struct Route {
 }
 
 impl Route {
-    pub fn new(site: &area::Config, peers: Vec<String>) -> Result<Self> {
+    pub fn new(site: &station::Config, peers: Vec<String>) -> Result<Self> {
         Ok(Self {
             link: Link::new(&site.registry.identity)?,
             state: site.state.clone(),

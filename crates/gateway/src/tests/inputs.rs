@@ -1,6 +1,6 @@
-use area::telecontrol::{PointReading, Readings, Receipt};
 use jiff::SignedDuration;
 use jiff::tz::TimeZone;
+use station::telecontrol::{PointReading, Readings, Receipt};
 
 use super::*;
 use crate::poller::Poller;

@@ -7,8 +7,8 @@ mod outputs;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use area::telecontrol::{Period, Picture};
 use jiff::Timestamp;
+use station::telecontrol::{Period, Picture};
 
 use crate::Config;
 use crate::copies::{Copies, Sight};

@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
-use area::Config;
-use area::station::{Now, Remote, Station, Surroundings};
+use area::runner::{Remote, Station, Surroundings};
 use disk::{Disk, SimulatedDisk};
 use documents::{Holdings, Kept, MARKER, Name};
 use jiff::{SignedDuration, Timestamp};
 use protocol::{Caller, Client, Error, Identity, Role};
+use station::Config;
+use station::clock::Now;
 
 use crate::network::SharedNetwork;
 
@@ -60,7 +61,7 @@ impl Host {
     }
 
     /// The same machine, with a tie in its config.
-    pub fn with_tie(&self, tie: area::Tie) -> Self {
+    pub fn with_tie(&self, tie: agent::Tie) -> Self {
         let mut host = self.clone();
         Arc::make_mut(&mut host.config).ties.push(tie);
         host
@@ -159,7 +160,7 @@ impl Host {
         tokio::select! {
             biased;
             never = station.run(jobs, client) => match never {},
-            stop = area::agent::run(area, client, disk, &station, false) => stop,
+            stop = agent::run(area, client, disk, &station, false) => stop,
         }
     }
 }

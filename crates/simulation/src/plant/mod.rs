@@ -144,8 +144,8 @@ impl Run {
             fs::create_dir(&folder).expect("the folder is new");
             let registry = serde_json::json!({"replicas": [], "identity": folder.join("keys")});
             let registry = serde_json::from_value(registry).expect("it has the required keys");
-            let mut config = area::Config::new(folder.join("input"), folder, registry);
-            config.standby = (copies > 1).then(|| area::Standby {
+            let mut config = station::Config::new(folder.join("input"), folder, registry);
+            config.standby = (copies > 1).then(|| station::Standby {
                 listen: name.into(),
                 peer: COPIES[1 - copy].into(),
             });

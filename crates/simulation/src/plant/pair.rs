@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use area::station::hand_over;
+use area::runner::hand_over;
 use protocol::Role;
 use rand::Rng;
 

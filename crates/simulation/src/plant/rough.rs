@@ -17,7 +17,7 @@ const NEIGHBOUR: &str = "a1";
 impl Run {
     pub(super) fn add_equipment(&mut self) {
         for (host, name) in self.hosts.iter_mut().zip(COPIES) {
-            *host = host.with_tie(area::Tie {
+            *host = host.with_tie(agent::Tie {
                 tie: TIE.into(),
                 branch: 2.into(),
             });
@@ -112,7 +112,7 @@ impl Run {
     }
 
     /// `None` for a copy that is down or paused.
-    pub(super) fn status(&self, copy: usize) -> Option<area::Status> {
+    pub(super) fn status(&self, copy: usize) -> Option<station::Status> {
         let running = self.world.machines[COPIES[copy]].running.as_ref();
         let station = self.hosts[copy]
             .station()

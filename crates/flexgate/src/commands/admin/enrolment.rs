@@ -121,7 +121,7 @@ impl Command {
                 q_mvar,
                 out,
             } => {
-                let area = area::read_area(&area)?;
+                let area = station::inputs::read_area(&area)?;
                 let mut sections = BTreeMap::new();
                 for (tie, load) in section {
                     ensure!(
@@ -130,7 +130,7 @@ impl Command {
                     );
                     sections.insert(tie, load);
                 }
-                let roomy = area::limits(&area)?;
+                let roomy = agent::limits(&area)?;
                 let limits = Limits {
                     p_mw: p_mw.unwrap_or(roomy.p_mw),
                     q_mvar: q_mvar.unwrap_or(roomy.q_mvar),
@@ -138,7 +138,7 @@ impl Command {
                 let enrol = Enrol {
                     terms: Terms {
                         limits: Some(limits),
-                        ..area::terms(&area)
+                        ..agent::terms(&area)
                     },
                     area: area.settings.id,
                     operator: area.settings.operator,

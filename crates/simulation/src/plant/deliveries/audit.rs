@@ -113,7 +113,7 @@ impl Deliveries {
         };
         let open = view.cycle.start.as_duration().div_duration_f64(PERIOD);
         self.audit.open = Some(open as i32 + i32::from(view.cycle.closed_at.is_some()));
-        let noted = area::station::noted_revisions(&view.inputs);
+        let noted = area::runner::noted_revisions(&view.inputs);
         let before = std::mem::replace(&mut self.audit.noted, noted.clone());
         if (before.iter()).any(|(file, it)| noted.get(file) < Some(it)) {
             self.fail(format!("3: the note fell from {before:?} to {noted:?}"));

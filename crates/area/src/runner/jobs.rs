@@ -1,0 +1,316 @@
+//! Keeps the state machine stepping, and does what it orders. Each job runs on its own, so that a slow
+//! disk or a long day holds up no withdrawal.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use agent::{HUNG_AFTER, Setting, Site};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use protocol::Client;
+use station::Urgency;
+use station::clock::{Answers, Moment};
+use station::inputs::Switch;
+use station::outputs::Writing;
+use station::record::Entry;
+use station::state::{Event, Job, Sending, TICK};
+use station::status::CUT_OFF;
+use tokio::time::{sleep, timeout};
+
+use super::{Jobs, Station, lock};
+use crate::turns::Claim;
+
+/// How long a replica gets to tell the time, and how often it is asked while all is well.
+const ANSWER: Duration = Duration::from_secs(2);
+const ASK_EVERY: Duration = Duration::from_mins(1);
+/// How often it asks which copy is active. If another takes over, this much more is in doubt.
+const CONFIRM_EVERY: Duration = Duration::from_secs(10);
+
+impl Station {
+    pub async fn run(self: &Arc<Self>, jobs: Jobs, client: &Client) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.keep_stepping() => never,
+            never = self.keep_taking_in() => never,
+            never = self.do_jobs(jobs, client) => never,
+            never = self.keep_time(client) => never,
+            never = self.keep_confirming(client) => never,
+            never = self.keep_readings_saved() => never,
+            never = self.keep_shipping() => never,
+            never = self.keep_names_right(client) => never,
+            never = self.watch_proofs() => never,
+            never = self.watch_certificate() => never,
+            never = self.write_status() => never,
+        }
+    }
+
+    async fn keep_stepping(self: &Arc<Self>) -> Infallible {
+        let mut wake = self.wake.subscribe();
+        loop {
+            let left = wake.borrow_and_update().saturating_sub(self.now().steady);
+            tokio::select! {
+                biased;
+                () = self.post.1.notified() => {}
+                () = sleep(left) => {}
+                _ = wake.changed() => continue,
+            }
+            self.blocking(|station| station.step(|_| ())).await;
+        }
+    }
+
+    /// The next proof that is saved ends the fault.
+    async fn watch_proofs(self: &Arc<Self>) -> Infallible {
+        let mut securing = self.solver.securing.subscribe();
+        loop {
+            _ = securing.wait_for(|it| *it > 0).await;
+            if timeout(HUNG_AFTER, securing.wait_for(|it| *it == 0))
+                .await
+                .is_err()
+            {
+                self.fault(
+                    "proof",
+                    Some(format!("syncing the proof has taken over {HUNG_AFTER:?}")),
+                );
+            }
+        }
+    }
+
+    /// A heartbeat won't do, since a replica that lags may acknowledge a displaced copy's.
+    async fn keep_confirming(self: &Arc<Self>, client: &Client) -> Infallible {
+        let mut status = self.status.subscribe();
+        loop {
+            let is_waiting = tokio::select! {
+                biased;
+                _ = status.wait_for(|it| it.waiting.is_some()) => true,
+                () = client.pause_in_step(CONFIRM_EVERY) => false,
+            };
+            let asked = self.now().steady;
+            let Ok(view) = client.view(&self.area).await else {
+                sleep(TICK).await;
+                continue;
+            };
+            self.post
+                .send(Event::Active(view.status.incarnation, asked));
+            if is_waiting {
+                tokio::select! {
+                    biased;
+                    _ = status.wait_for(|it| it.waiting.is_none()) => {}
+                    () = self.watch_as_standby(client, view) => {}
+                }
+            }
+        }
+    }
+
+    /// A waiting copy has no agent to tell it the cycle, by which it judges deliveries.
+    async fn watch_as_standby(self: &Arc<Self>, client: &Client, mut view: ledger::AreaView) {
+        loop {
+            let setting = self.own(&Setting::of(&view));
+            self.post.send(Event::Opened(setting.into()));
+            self.hear_inputs(&view.inputs);
+            sleep(2 * TICK).await;
+            match client.watch(&self.area, view.revision).await {
+                Ok(next) => view = next,
+                Err(_) => return,
+            }
+        }
+    }
+
+    async fn do_jobs(self: &Arc<Self>, mut jobs: Jobs, client: &Client) -> Infallible {
+        let mut running = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                            biased;
+                            Some(job) = jobs.0.recv() => running.push(async move {
+                                match job {
+                                    Job::AskTime => self.ask_time.notify_one(),
+                                    Job::Switch(sending) => self.send_switch(client, sending).await,
+            Job::Search(..) | Job::JudgeAgain => self.blocking(|it| it.work(job)).await,
+                                    job => self.on_disk(|it| it.work(job)).await,
+                                }
+                            }),
+                            Some(()) = running.next() => {}
+                        }
+        }
+    }
+
+    /// Does a job that needs no registry. It blocks.
+    pub(super) fn work(&self, job: Job) {
+        match job {
+            Job::Search(number, urgency, search) => {
+                let warn = |cause| self.post.send(Event::Cause(number, cause));
+                let wanted = search.wanted.clone();
+                let is_wanted = || wanted.strong_count() > 0;
+                let found = match urgency {
+                    Urgency::Outlook => {
+                        (self.solver).at_leisure(&is_wanted, |pause| search.run(pause, warn))
+                    }
+                    _ => {
+                        let _turn = self.await_turn(urgency);
+                        Some(search.run(dispatcher::NO_PAUSE, warn))
+                    }
+                };
+                found
+                    .into_iter()
+                    .for_each(|it| self.post.send(Event::Found(number, it.into())));
+            }
+            Job::Write(writing) => self.write(writing),
+            Job::Draft(urgency, output) => {
+                let _turn = self.await_turn(urgency);
+                let drafts = output.draft_day(&self.outputs, "long-draft");
+                self.post.send(Event::Drafted(
+                    drafts.map(Box::new).map_err(|it| it.to_string()),
+                ));
+            }
+            Job::Save(entries, record) => {
+                self.pair.iter().for_each(|it| it.note(&entries, &record));
+                // The active copy's gateway is the standby's only source of these.
+                let is_waiting = self.status.borrow().waiting.is_some();
+                for entry in entries.iter().filter(|_| is_waiting) {
+                    if let Entry::MeterSamples(rows, _) = entry {
+                        self.meter_log.add_samples(rows);
+                    }
+                }
+                let is_sample =
+                    |it: &Entry| matches!(it, Entry::MeterSamples(..) | Entry::ChargeSamples(_));
+                let has_samples = entries.iter().any(is_sample);
+                let saved = lock(&self.journal).save(&*self.around.disk, entries, &record);
+                self.post
+                    .send(Event::Saved(saved.map_err(|it| it.to_string())));
+                self.past.note_orders(&record);
+                // The journal has them, so a failure or a slow disk only leaves the copy to the next.
+                if has_samples && let Ok(_turn) = self.copying_samples.try_lock() {
+                    record.samples.save_copy(&**self.kept.disk()).ok();
+                }
+            }
+            Job::JudgeAgain => self.judge(),
+            Job::AskTime | Job::Switch(_) => unreachable!("it needs the registry"),
+        }
+    }
+
+    /// It blocks.
+    fn write(&self, writing: Writing) {
+        let is_stopped = lock(&self.is_stopped);
+        if *is_stopped {
+            return;
+        }
+        let seal = (self.seal.as_ref()).filter(|_| writing.changes.contains(&true));
+        seal.inspect(|it| it.remove());
+        let clock = writing.clock;
+        let (written, now) = (writing.carry_out(&self.outputs), self.now());
+        if let Some((seal, clock)) = seal.zip(clock) {
+            // Without it, the next stop only counts as a gap.
+            seal.set(Moment { clock, now }).ok();
+        }
+        (self.running_changed).send_if_modified(|()| written.running.is_some());
+        if written.day == Some(Ok(())) {
+            self.instructed.send_replace(None);
+        }
+        self.post.send(Event::Written(written, now.steady));
+    }
+
+    /// It blocks. The turn lasts until the claim is dropped, or lapses.
+    pub(super) fn await_turn(&self, urgency: Urgency) -> Claim {
+        // Work that queues among summaries gets no head start on them.
+        let case = self
+            .studied
+            .borrow()
+            .clone()
+            .filter(|_| urgency != Urgency::Refinement);
+        let takes = case.map(|it| self.solver.effort(&it.0).time_left());
+        let mut claim = self.solver.board.claim(takes.unwrap_or_default());
+        claim.await_turn(urgency);
+        claim
+    }
+
+    async fn send_switch(self: &Arc<Self>, client: &Client, sending: Sending) {
+        let is_void = |tie: &_| sending.is_void(&lock(&self.queued_switches), &self.area, tie);
+        let send = async {
+            let Switch {
+                tie, feeder, at, ..
+            } = &sending.switch;
+            let came = self.first_had(&sending.switch).await;
+            tracing::info!(tie, feeder, %at, ?came, "passing on a switch");
+            client
+                .switch_unless(&self.area, tie, feeder, (Some(*at), came), is_void)
+                .await?;
+            Ok(client.view(&self.area).await?.ties_revision)
+        };
+        self.post.send(Event::Switched(send.await));
+    }
+
+    /// When a switch first came, by the replicas' time. A restored registry orders reports by that.
+    async fn first_had(&self, switch: &Switch) -> Option<jiff::Timestamp> {
+        let came = station::inputs::ties::first_arrival(&self.kept.holdings(), switch)?;
+        let (mut horizons, is_trial) = (self.horizon.subscribe(), self.config.trial);
+        // A start repeats its switches before the replicas have told it the time.
+        let told = horizons.wait_for(|it| it.clock.is_told() || is_trial);
+        drop(timeout(ANSWER, told).await.ok()?);
+        let (clock, now) = (self.horizon.borrow().clock, self.now());
+        let age = now.files.duration_since(came).ok()?;
+        clock.time(now).checked_sub(age).ok()
+    }
+
+    async fn keep_time(&self, client: &Client) -> Infallible {
+        loop {
+            let asked = self.now().steady;
+            let pause = match self.ask_time(client).await {
+                true => ASK_EVERY,
+                false => TICK,
+            };
+            self.time_asked.send_replace(Some(asked));
+            tokio::select! {
+                biased;
+                () = self.ask_time.notified() => {}
+                () = client.pause_in_step(pause) => {}
+            }
+        }
+    }
+
+    /// A machine that was put back to a snapshot may have no other sign of it than the replicas' time.
+    pub(super) async fn compare_clocks(&self) {
+        let (mut asked, now) = (self.time_asked.subscribe(), self.now().steady);
+        self.ask_time.notify_one();
+        _ = timeout(ANSWER, asked.wait_for(|it| it.is_none_or(|it| it >= now))).await;
+    }
+
+    /// Returns whether most replicas agree and one serves. It then waits for no silent one.
+    async fn ask_time(&self, client: &Client) -> bool {
+        let mut pings = FuturesUnordered::from_iter(client.pings(ANSWER));
+        let mut answers = Answers {
+            asked: self.now(),
+            times: Vec::new(),
+            replicas: pings.len(),
+            is_served: false,
+        };
+        let mut is_agreed = false;
+        while !(is_agreed && answers.is_served)
+            && let Some((_, answer)) = pings.next().await
+        {
+            answers.is_served |= answer.as_ref().is_ok_and(|it| it.serving);
+            answers.times.extend(answer.map(|it| it.now));
+            if !is_agreed && (answers.lag().is_some() || pings.is_empty()) {
+                is_agreed = answers.lag().is_some();
+                if !self.config.trial {
+                    self.post.send(Event::Time(answers.clone()));
+                }
+            }
+        }
+        // A trial needs the registry's time only to order two machines' meter rows.
+        if self.config.trial {
+            return is_agreed && answers.is_served;
+        }
+        // An area with nothing to send would not notice otherwise.
+        let cause = match answers.times.is_empty() {
+            true => "no replica answers it",
+            false => "no replica that answers it is serving",
+        };
+        self.warn(CUT_OFF, (!answers.is_served).then(|| cause.into()));
+        // Its agent has yet to begin, and it may know of no period to raise an alarm for.
+        self.status.send_if_modified(|it| {
+            let own = (answers.times.is_empty() && it.waiting.is_none()).then(|| cause.into());
+            it.files.is_none() && std::mem::replace(&mut it.uncertified, own) != it.uncertified
+        });
+        is_agreed && answers.is_served
+    }
+}

@@ -1,0 +1,186 @@
+//! When a sender gets 200: the active copy has accepted its document, both copies have synced it and,
+//! unless it holds readings or switches, the registry has then noted it. Otherwise it gets 202.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use documents::{Answer, Id, Kept, Numbering};
+use planted::Bug;
+use station::inputs::{METER, is_noted};
+use station::state::{Note, State, TICK};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::Pair;
+use super::messages::{Request, Role};
+use crate::runner::{Station, lock};
+
+/// How long the active copy waits for the other and for the registry.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a standby waits for the active copy's answer.
+const RELAYING: Duration = Duration::from_millis(4500);
+
+/// Counts the wishes for a fresh note. The registry takes one only from the active copy, so a note
+/// that is written after a wish shows that no other had claimed the area before it.
+#[derive(Default)]
+pub struct Notary {
+    wished: watch::Sender<u64>,
+    /// How many the note that is on its way answers, and how many the registry has answered.
+    sent: std::sync::Mutex<u64>,
+    granted: watch::Sender<u64>,
+}
+
+impl Notary {
+    /// The registry has taken the last of [`Station::next_note`].
+    pub fn grant(&self) {
+        self.granted.send_replace(*lock(&self.sent));
+    }
+
+    async fn wish(&self) {
+        let mut own = 0;
+        self.wished
+            .send_modify(|it| (*it, own) = (*it + 1, *it + 1));
+        _ = self.granted.subscribe().wait_for(|it| *it >= own).await;
+    }
+}
+
+impl Station {
+    /// As [`agent::Site::next_inputs`].
+    pub(in crate::runner) async fn next_note(self: &Arc<Self>, noted: &[u8]) -> Vec<u8> {
+        let (notary, noted) = (&self.notary, Note::decode(noted));
+        let (mut wishes, mut notes) = (notary.wished.subscribe(), self.to_witness.subscribe());
+        loop {
+            let wished = *wishes.borrow_and_update();
+            notes.mark_unchanged();
+            let is_wished = wished > *notary.granted.borrow();
+            let own = self.ask(State::to_witness).await;
+            if let Some(own) = own.filter(|it| is_wished || *it != noted) {
+                *lock(&notary.sent) = wished;
+                return own.encode();
+            }
+            tokio::select! {
+                biased;
+                _ = wishes.changed() => {}
+                _ = notes.changed() => {}
+            }
+        }
+    }
+
+    /// How to number a plain name. Only the active copy does, so that no two get one revision.
+    pub(in crate::runner) fn numbering(&self, file: &str) -> Result<Numbering, Answer> {
+        let (is_waiting, incarnation, above) =
+            self.step(|it| (it.is_waiting(), it.runs_as(), it.noted_revision(file)));
+        let above = above.unwrap_or_default();
+        match (incarnation, &self.pair) {
+            (Some(incarnation), _) => Ok(Numbering { incarnation, above }),
+            // No other copy numbers its files, so its senders needn't wait for the registry.
+            (None, None) if !is_waiting => Ok(Numbering {
+                incarnation: 0,
+                above,
+            }),
+            (None, Some(pair)) if is_waiting => Err(Answer::Elsewhere(format!(
+                "{file}: this copy is the standby. Send it to the active one, which this one \
+                 reaches at {}, or number it and send it to either",
+                pair.other.address
+            ))),
+            _ => Err(Answer::Unsaved(format!(
+                "{file}: this copy doesn't know yet that it runs the area. Send it again, or number it"
+            ))),
+        }
+    }
+
+    /// The answer to a document that this machine has synced, and has not refused.
+    pub(in crate::runner) async fn confirm(self: &Arc<Self>, id: &Id) -> Answer {
+        let role = self.pair.as_ref().map(|it| (it, *it.role.borrow()));
+        let outcome = match role {
+            Some((pair, Role::Waiting { .. })) => return self.relay(pair, id).await,
+            Some((_, Role::Unknown)) => Err("this copy has yet to reach the registry".into()),
+            _ => self.secure(id).await,
+        };
+        outcome.map_or_else(pending, |()| Answer::Accepted)
+    }
+
+    async fn secure(self: &Arc<Self>, id: &Id) -> Result<(), String> {
+        let deadline = Instant::now() + PATIENCE;
+        // Just after a claim it may have yet to be judged, and be retired as invalid meanwhile.
+        let mut holdings = self.kept.watch();
+        let is_accepted = async { holdings.wait_for(|it| it.is_accepted(id)).await.is_ok() };
+        if timeout_at(deadline, is_accepted).await != Ok(true) {
+            return Err("has yet to be accepted".into());
+        }
+        if let Some(pair) = self
+            .pair
+            .as_ref()
+            .filter(|_| !Bug::AnsweredOnOneDisk.is_planted())
+        {
+            let copied = timeout_at(deadline, pair.await_copy(&self.kept, id)).await;
+            copied.map_err(|_| format!("the copy at {} has yet to sync it", pair.other.address))?;
+        }
+        if !is_noted(&id.name.file) || Bug::AnsweredBeforeNote.is_planted() {
+            return Ok(());
+        }
+        let noted = async {
+            self.blocking(Station::judge_news).await;
+            let mut notes = self.to_witness.subscribe();
+            let reaches = |it: &Note| it.highest(&id.name.file) >= Some(id.name.revision);
+            _ = notes.wait_for(|it| it.iter().any(reaches)).await;
+            self.notary.wish().await;
+        };
+        (timeout_at(deadline, noted).await).map_err(|_| "the registry has yet to note it".into())
+    }
+
+    /// Only the active copy can tell.
+    async fn relay(self: &Arc<Self>, pair: &Pair, id: &Id) -> Answer {
+        let ask = async {
+            self.share(pair).await?;
+            pair.other.call(Request::Judge(id.clone())).await
+        };
+        let answer = timeout(RELAYING, ask).await.ok().and_then(Result::ok);
+        answer.unwrap_or_else(|| {
+            let address = &pair.other.address;
+            pending(format!("the copy at {address} has yet to accept it"))
+        })
+    }
+
+    /// Whether this copy is a standby that has synced all of these, with their verdicts.
+    pub(super) fn has_synced(&self, pair: &Pair, ids: &[Id]) -> bool {
+        let own = self.kept.holdings();
+        !matches!(*pair.role.borrow(), Role::Active { .. })
+            && ids.iter().all(|it| own.knows(it) && own.is_accepted(it))
+    }
+
+    /// The answer to a document that was sent to the standby.
+    pub(super) async fn answer_relayed(
+        self: &Arc<Self>,
+        pair: &Pair,
+        id: &Id,
+    ) -> anyhow::Result<Answer> {
+        let is_active = matches!(*pair.role.borrow(), Role::Active { .. });
+        anyhow::ensure!(is_active && self.kept.holdings().knows(id), "it can't tell");
+        Ok(self.answer_for(id).await)
+    }
+}
+
+impl Pair {
+    /// It asks afresh, since the other copy may have lost its disk since it last spoke.
+    async fn await_copy(&self, kept: &Kept, id: &Id) {
+        let mut heard = self.heard.subscribe();
+        loop {
+            let own = kept.holdings();
+            // One that has been replaced is as safe as those that replaced it.
+            let ids = match own.is_retired(id) && id.name.file != METER {
+                true => Vec::from_iter(own.of(&id.name.file).map(|it| it.id.clone())),
+                false => vec![id.clone()],
+            };
+            let ids = ids.into_iter().filter(|it| own.is_accepted(it));
+            if let Ok(true) = self.other.call(Request::Has(ids.collect())).await {
+                return;
+            }
+            _ = timeout(TICK / 2, heard.changed()).await;
+        }
+    }
+}
+
+fn pending(cause: String) -> Answer {
+    Answer::Pending(format!("it is saved on this machine, but {cause}"))
+}

@@ -1,0 +1,164 @@
+//! Moving an area to its standby on purpose, or because this copy can't do its work.
+//!
+//! The standby is given the active copy's token, so it need not wait for silence. The active copy works on
+//! until the registry tells it, and so a handover that fails leaves the area as it was.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use agent::next_gate;
+use anyhow::{Context, Result, bail, ensure};
+use jiff::{SignedDuration, Timestamp};
+use ledger::Cycle;
+use protocol::Client;
+use protocol::calls::Span;
+use station::state::{State, TICK};
+use summary::Basis;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Pair;
+use super::messages::{CopyStatus, Remote, Request, Role};
+use super::sharing::OTHERS;
+use crate::runner::{Station, lock};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// How long a copy is unfit before it gives way, and how long it then waits before it does so again.
+const UNFIT_FOR: Duration = Duration::from_secs(5);
+const REST: Duration = Duration::from_mins(1);
+/// If the summary doesn't answer the successor's input, it needs this long before a gate to save another.
+const CLEAR_OF_GATE: SignedDuration = SignedDuration::from_mins(1);
+
+/// Returns once the other copy runs the area, with outputs and with a summary if `own` had one. Says
+/// whether `own` was active.
+pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duration) -> Result<bool> {
+    let (deadline, mut had_summary) = (Instant::now() + limit, None);
+    let mut advance = async || {
+        let ours: CopyStatus = own
+            .call(Request::Look)
+            .await
+            .context("this machine's copy")?;
+        let other = Remote {
+            link: own.link.clone(),
+            address: ours.peer,
+        };
+        let theirs = other.ask().await;
+        let theirs = theirs.with_context(|| format!("the copy at {}", other.address))?;
+        let view = client.view(area).await?;
+        let token = |role| match role {
+            Role::Active { incarnation, token } if incarnation == view.status.incarnation => {
+                Some(token)
+            }
+            _ => None,
+        };
+        if token(theirs.role).is_some() {
+            let is_named = theirs.named == Some(view.status.incarnation);
+            ensure!(
+                is_named || view.last_ended.is_none(),
+                "the other copy has yet to write outputs"
+            );
+            ensure!(
+                theirs.saved_in.is_some() || had_summary != Some(true),
+                "the other copy is active, but has no summary: {}",
+                theirs.trouble.as_deref().unwrap_or("it is at work")
+            );
+            return Ok(had_summary.is_some());
+        }
+        let token = token(ours.role).context("neither copy is active")?;
+        ensure!(
+            theirs.is_candidate,
+            "the standby doesn't reach the registry"
+        );
+        if let Some(cause) = ours.lag.or(theirs
+            .trouble
+            .filter(|_| ours.trouble.is_none() || theirs.is_stopped && !ours.is_stopped))
+        {
+            bail!("the standby is not ready: {cause}");
+        }
+        let soon = ours.time + CLEAR_OF_GATE;
+        let is_near = foresee_gate(client, &view.cycle)
+            .await?
+            .is_some_and(|it| it < soon);
+        ensure!(
+            !is_near && view.cycle.closed_at.is_none() && view.owed.is_empty(),
+            "a gate is near, or its schedule has yet to be verified"
+        );
+        let has_summary = ours.saved_in == Some(view.cycle.number);
+        ensure!(
+            has_summary || ours.trouble.is_some(),
+            "this machine's copy is at work on its summary"
+        );
+        let is_current =
+            |it: &_| matches!(&view.status.basis, Basis::Summary { digest, .. } if digest == it);
+        let keeps = ours.proved.filter(is_current);
+        ensure!(
+            keeps.is_none() || keeps == theirs.proved,
+            "the standby has yet to get the proof"
+        );
+        other
+            .call::<()>(Request::GiveWay(vec![token], keeps))
+            .await?;
+        had_summary = Some(has_summary);
+        bail!("the standby has yet to take over")
+    };
+    let mut cause = anyhow::anyhow!("a copy or the registry doesn't answer");
+    while let Ok(outcome) = timeout_at(deadline, advance()).await {
+        match outcome {
+            Err(error) => cause = error,
+            done => return done,
+        }
+        if timeout_at(deadline, sleep(LOOK_EVERY)).await.is_err() {
+            break;
+        }
+    }
+    Err(cause)
+}
+
+/// One gate may have been closed or dated early, so it takes the middle of what the last three foretell.
+async fn foresee_gate(client: &Client, open: &Cycle) -> Result<Option<Timestamp>> {
+    let span = Span {
+        first_cycle: open.number.saturating_sub(3).max(1),
+        ..Span::ALL
+    };
+    let ended = client.cycles(span).await?;
+    let mut times = Vec::from_iter(
+        ended
+            .iter()
+            .filter_map(|it| next_gate(&it.cycle, open.start)),
+    );
+    times.sort();
+    Ok(times.get(times.len() / 2).copied())
+}
+
+impl Station {
+    /// The registry still hears a copy whose disk is full, or which has missed an input.
+    pub(super) async fn give_way_if_unfit(self: &Arc<Self>, pair: &Pair, token: u64) -> Infallible {
+        let (mut status, mut since) = (self.status.subscribe(), None);
+        loop {
+            let cannot_save = |it| status.borrow_and_update().cannot_save(it);
+            if !["proof", "inputs", OTHERS].into_iter().any(cannot_save)
+                && !self.ask(State::is_unfit).await
+            {
+                since = None;
+                _ = status
+                    .wait_for(|it| it.fault.is_some() || !it.refused.is_empty())
+                    .await;
+            } else if since.get_or_insert_with(Instant::now).elapsed() >= UNFIT_FOR
+                && lock(&pair.gave_way_at).is_none_or(|it| it.elapsed() > REST)
+                && let Ok(Ok(())) = timeout(UNFIT_FOR, pair.give_way(token)).await
+            {
+                tracing::warn!("this copy can't do its work, so it gives way to the other");
+                *lock(&pair.gave_way_at) = Some(Instant::now());
+            }
+            sleep(TICK / 2).await;
+        }
+    }
+}
+
+impl Pair {
+    async fn give_way(&self, token: u64) -> Result<()> {
+        let other = self.other.ask().await?;
+        ensure!(other.is_candidate && other.trouble.is_none() && !self.lacks_update());
+        self.other.call(Request::GiveWay(vec![token], None)).await
+    }
+}

@@ -1,0 +1,67 @@
+//! The last summary, which a successor takes over with no solving if it answers its own input too.
+
+use std::sync::Arc;
+
+use agent::{Proof, Setting};
+use certificate::Evidence;
+use proofs::archive::Private;
+use proofs::store::{decode_proof, proof_path};
+use station::inputs::AGEING;
+use station::record::{Model, Proved};
+use station::search::Case;
+use station::state::{Event, State};
+use summary::{Digest, Summary};
+
+use super::Pair;
+use crate::runner::Station;
+
+impl Station {
+    pub(in crate::runner) fn bequeath(&self, case: &Case, proof: &Proof) {
+        if self.pair.is_some() {
+            self.post.send(Event::Proved(Arc::new(Proved {
+                digest: Digest::of(&proof.summary),
+                summary: proof.summary.clone().into(),
+                study: case.study(),
+                conditions: (*case.conditions).clone(),
+                spreads: case.conditions.spreads.clone(),
+            })));
+        }
+    }
+
+    /// Whether the active copy's summary answers this one's input too. It blocks.
+    pub(in crate::runner) fn has_inputs_of_summary(&self, pair: &Pair) -> bool {
+        self.judge();
+        let is_unfit = self.step(State::is_unfit);
+        let refused = self.status.borrow().refused.clone();
+        !is_unfit
+            && refused.keys().all(|it| AGEING.contains(&&**it))
+            && pair.has_same_documents(&self.kept.holdings())
+    }
+
+    /// As [`agent::Site::inherit`]. It blocks.
+    pub(in crate::runner) fn inherited(&self, setting: &Setting) -> Option<(Digest, Proof)> {
+        let (cycle, digest) = setting.saved.filter(|_| self.pair.is_some())?;
+        let (revision, proved) = self.step(|it| (it.revision(), it.record().proved));
+        let proved =
+            proved.filter(|it| (it.digest, it.conditions.start) == (digest, setting.start))?;
+        let model = Model {
+            area: revision.value.as_ref().ok()?.area.clone(),
+            restated: None,
+        };
+        let mut conditions = proved.conditions.clone();
+        conditions.spreads = proved.spreads.clone();
+        let case = Case::new(&revision, model, conditions, Default::default(), None).ok();
+        let case = case.filter(|it| it.study() == proved.study)?;
+
+        let private = decode_proof(&self.around.disk.read(&proof_path(cycle, digest)).ok()??)?;
+        let Private { evidence, origin } = Private::decode("the proof", &private).ok()?;
+        let evidence = Evidence::from_bytes(&evidence, Some(&self.solver.pages)).ok()?;
+        let summary = Summary::decode(&proved.summary).ok()?;
+        let can_be_archived = origin.is_some() || self.config.archive.is_none();
+        (can_be_archived && evidence.is_intact()).then(|| {
+            self.solver.adopt(&case, summary, evidence);
+            let summary = proved.summary.to_vec();
+            (proved.study, Proof { summary, private })
+        })
+    }
+}

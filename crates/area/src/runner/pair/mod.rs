@@ -1,0 +1,199 @@
+//! Two copies of an area. The active one ships its journal and proofs to the one that waits, and each gives
+//! the other its documents. A takeover is then no more than a restart on a disk that may be a little old.
+//!
+//! Only the registry makes a copy active. Nothing that is lost or late on this link can make an output
+//! unsafe: it only lengthens a gap. See `journal/standby.md`.
+
+mod archives;
+mod confirm;
+mod first;
+mod handover;
+mod heritage;
+mod messages;
+#[cfg(test)]
+mod model;
+mod names;
+mod receiver;
+mod sender;
+mod sharing;
+mod shelves;
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use station::record::{Entry, Record};
+use summary::Digest;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
+
+pub use confirm::Notary;
+pub use handover::hand_over;
+use messages::{Freshness, Request};
+pub use messages::{Remote, Role};
+
+use super::lock;
+
+/// How long the other copy gets to say how it stands.
+const ANSWER: Duration = Duration::from_millis(700);
+/// How long an answer from the registry shows that a copy could take over, and tokens that it was given last.
+const RECENT: Duration = Duration::from_secs(4);
+/// How long a copy that may be behind leaves the area to the other, once it reaches the registry. It
+/// outlasts the registry's 8 s of silence, with its round and the other's next claim.
+const HEAD_START: Duration = Duration::from_secs(11);
+/// Past this many unsent entries, the whole record is sent instead.
+const MOST_UNSENT: usize = 1000;
+
+pub struct Pair {
+    other: Remote,
+    pub role: watch::Sender<Role>,
+    /// When the registry last answered this copy's wish to run the area.
+    answered_at: Mutex<Option<Instant>>,
+    /// When the other copy's [`HEAD_START`] ends.
+    defers_until: Mutex<Instant>,
+    /// The tokens with which the other copy last gave way.
+    given: Mutex<Option<(Instant, Vec<u64>)>>,
+    /// The summary that it then left to this one.
+    pub keeps: Mutex<Option<Digest>>,
+    /// When this copy last gave way by itself. Two that are both unfit must not take turns fast.
+    gave_way_at: Mutex<Option<Instant>>,
+    pub was_given_way: Notify,
+    /// The record, and the entries since the last update, unless those have been given up.
+    outbox: watch::Sender<(Record, Option<Vec<Entry>>)>,
+    /// Change when there may be more to ship.
+    pub proofs: watch::Sender<()>,
+    pub archive: watch::Sender<()>,
+    /// A proof has come from the other copy's archive.
+    collected: tokio::sync::Notify,
+    /// Held while the archive is sent, when no name may pass to another proof.
+    names: tokio::sync::Mutex<()>,
+    /// By what it lacks: since when the standby has, and why.
+    lags: Mutex<BTreeMap<&'static str, (Instant, String)>>,
+    is_other_cut_off: AtomicBool,
+    /// What the other copy last said of its documents.
+    heard: watch::Sender<Option<messages::Stock>>,
+    /// The same, if it was a reply.
+    replied: watch::Sender<Option<messages::Stock>>,
+    /// Since when it has had one that this copy lacks.
+    ahead: Mutex<Option<(Instant, documents::Id)>>,
+    /// As [`messages::Stock::replaced`], of this copy.
+    replaced: Mutex<Option<String>>,
+    /// When this copy was last active, or last got an update, by the boot clock.
+    updated_at: Mutex<Option<Duration>>,
+    /// The number of the last update. It is held while one is taken.
+    pub mirror: Mutex<(u64, u64)>,
+    stock: Mutex<shelves::Stock>,
+}
+
+impl Pair {
+    pub fn new(other: Remote, record: &Record) -> Self {
+        Self {
+            other,
+            role: watch::Sender::new(Role::Unknown),
+            answered_at: Mutex::default(),
+            defers_until: Instant::now().into(),
+            given: Mutex::default(),
+            keeps: Mutex::default(),
+            gave_way_at: Mutex::default(),
+            was_given_way: Notify::new(),
+            outbox: watch::Sender::new((record.clone(), None)),
+            proofs: watch::Sender::default(),
+            archive: watch::Sender::default(),
+            collected: Default::default(),
+            names: Default::default(),
+            lags: Mutex::default(),
+            is_other_cut_off: false.into(),
+            heard: watch::Sender::default(),
+            replied: watch::Sender::default(),
+            ahead: Mutex::default(),
+            replaced: Mutex::default(),
+            updated_at: Mutex::default(),
+            mirror: Mutex::default(),
+            stock: Mutex::default(),
+        }
+    }
+
+    /// Takes the `entries` that have led to `record`. It waits for nothing.
+    pub fn note(&self, entries: &[Entry], record: &Record) {
+        self.outbox.send_modify(|(own, unsent)| {
+            *own = record.clone();
+            unsent.take_if(|it| it.len() > MOST_UNSENT);
+            if let Some(unsent) = unsent {
+                unsent.extend_from_slice(entries);
+            }
+        });
+    }
+
+    fn freshness(&self) -> Freshness {
+        let record = &self.outbox.borrow().0;
+        let cycle = record.orders.last().map_or(0, |it| it.cycle);
+        (
+            record.writer,
+            cycle,
+            record.quota,
+            [record.active, record.until],
+        )
+    }
+
+    /// As [`agent::Site::confer`]. A copy that comes back on an old or empty disk lets the other go first.
+    pub async fn confer(
+        &self,
+        previous: u64,
+        mut tokens: Vec<u64>,
+        has_inputs: bool,
+        has_missed_input: bool,
+    ) -> Result<Vec<u64>, &'static str> {
+        let now = Instant::now();
+        let before = lock(&self.answered_at).replace(now);
+        if previous > 0 && before.is_none_or(|it| now > it + RECENT) {
+            *lock(&self.defers_until) = now + HEAD_START;
+        }
+        self.role.send_replace(Role::Waiting { behind: previous });
+        if !has_inputs {
+            return Err("its folder has no area.toml");
+        }
+        if let Some((_, given)) = lock(&self.given).take_if(|it| it.0.elapsed() < RECENT) {
+            return Ok(given);
+        }
+        let other = timeout(ANSWER, self.other.ask()).await;
+        let is_early = now < *lock(&self.defers_until);
+        let was_last = {
+            let record = &self.outbox.borrow().0;
+            record.writer == previous && !record.is_foreign && !has_missed_input
+        };
+        let Ok(Ok(other)) = other else {
+            return match (was_last, is_early) {
+                (true, _) => Ok(tokens),
+                (false, true) => {
+                    Err("the other copy may have the newer state, and has yet to answer")
+                }
+                (false, false) => Ok(Vec::new()),
+            };
+        };
+        let order = other.freshness.cmp(&self.freshness());
+        // An input need leave no trace in the record, so a tie doesn't clear a restored disk.
+        let is_in_doubt = order.is_eq() && !was_last && !matches!(other.role, Role::Active { .. });
+        let gives_way = match other.is_candidate {
+            true => order.is_gt() || is_in_doubt && is_early && !tokens.is_empty(),
+            false => order.is_gt() && is_early,
+        };
+        if gives_way {
+            if other.is_candidate && !tokens.is_empty() {
+                _ = timeout(
+                    ANSWER,
+                    self.other.call::<()>(Request::GiveWay(tokens, None)),
+                )
+                .await;
+            }
+            return Err("the other copy has the newer state");
+        }
+        if is_in_doubt {
+            return Ok(Vec::new());
+        }
+        *lock(&self.defers_until) = now;
+        // This disk may be a clone of the active copy's.
+        tokens.retain(|own| !matches!(other.role, Role::Active { token, .. } if token == *own));
+        Ok(tokens)
+    }
+}

@@ -1,0 +1,166 @@
+//! Answers the other copy.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use serde::Serialize;
+use station::inputs::AGEING;
+use station::record::Entry;
+use station::state::Event;
+use station::status::{FALLBACK, STANDBY};
+
+use super::messages::{CopyStatus, Receipt, Request, Role, Update};
+use super::sender::ALARM_AFTER;
+use super::{Pair, RECENT};
+use crate::runner::{Station, lock};
+
+/// An update is under way for about this long.
+const MOMENT: Duration = Duration::from_millis(500);
+
+fn encode<T: Serialize>(reply: Result<T>) -> Bytes {
+    let bytes = postcard::to_stdvec(&reply.map_err(|it| format!("{it:#}")));
+    bytes.expect("it is plain data").into()
+}
+
+impl Pair {
+    /// Gives the incarnation that it waits behind.
+    pub(super) fn check_waiting(&self) -> Result<u64> {
+        match *self.role.borrow() {
+            Role::Waiting { behind } => Ok(behind),
+            Role::Unknown => bail!("it has not reached the registry"),
+            Role::Active { incarnation, .. } => bail!("it runs on as incarnation {incarnation}"),
+        }
+    }
+
+    fn has_answer_within(&self, time: Duration) -> bool {
+        lock(&self.answered_at).is_some_and(|it| it.elapsed() < time)
+    }
+}
+
+impl Station {
+    /// Answers a request of the other copy's, or of [`super::hand_over`]'s.
+    pub async fn answer(self: &Arc<Self>, request: Bytes) -> Bytes {
+        let (Some(pair), Ok(request)) = (self.pair.clone(), postcard::from_bytes(&request)) else {
+            return encode::<()>(Err(anyhow!("it can't read this version's requests")));
+        };
+        match request {
+            Request::Ask => encode(Ok(self.copy_status(&pair))),
+            Request::Look => {
+                self.catch_up(&pair).await;
+                encode(Ok(self.copy_status(&pair)))
+            }
+            Request::GiveWay(tokens, keeps) => encode(pair.check_waiting().map(|_| {
+                *lock(&pair.keeps) = keeps;
+                *lock(&pair.given) = Some((tokio::time::Instant::now(), tokens));
+                pair.was_given_way.notify_one();
+            })),
+            Request::Update(update) => {
+                encode(self.blocking(move |it| it.take_update(&pair, update)).await)
+            }
+            Request::Share(offer) => encode(self.take_share(&pair, offer).await),
+            Request::Has(ids) => encode(Ok(self.has_synced(&pair, &ids))),
+            Request::Judge(id) => encode(self.answer_relayed(&pair, &id).await),
+            Request::Compare(all) => encode(
+                self.blocking(move |it| it.take_catalogue(&pair, &all))
+                    .await,
+            ),
+            Request::Describe(wanted) => {
+                encode(self.blocking(move |it| it.describe(&wanted)).await)
+            }
+            Request::Read(item, span) => {
+                encode(self.blocking(move |it| it.read_piece(&item, span)).await)
+            }
+            Request::Offer(lot, items) => encode(
+                self.blocking(move |it| it.take_offer(&pair, lot, items))
+                    .await,
+            ),
+            Request::Piece(item, offset, bytes) => encode(
+                self.on_disk(move |it| it.take_piece(&pair, &item, offset, &bytes))
+                    .await,
+            ),
+        }
+    }
+
+    /// A standby may start with none, and must not then keep the area from a copy that has them.
+    pub(in crate::runner) fn has_inputs(&self) -> bool {
+        self.revision
+            .borrow()
+            .files
+            .contains_key(grid::AreaFiles::SETTINGS)
+    }
+
+    /// The folder is only polled, and a document that came a moment ago may end the summary.
+    /// It doesn't wait long, since a disk that hangs is a reason to hand over.
+    pub(in crate::runner) async fn catch_up(self: &Arc<Self>, pair: &Pair) {
+        let catch_up = async {
+            self.take_in().await;
+            if matches!(*pair.role.borrow(), Role::Active { .. }) {
+                let own = self.ask(|it| it.revision().highest()).await.into_iter();
+                let own = BTreeMap::from_iter(own.map(|it| (it.0, it.1.to_string())));
+                _ = self
+                    .status
+                    .subscribe()
+                    .wait_for(|it| it.revisions == own)
+                    .await;
+            }
+        };
+        _ = tokio::time::timeout(2 * MOMENT, catch_up).await;
+    }
+
+    fn copy_status(&self, pair: &Pair) -> CopyStatus {
+        let (status, role) = (self.status.borrow().clone(), *pair.role.borrow());
+        let proved = pair.outbox.borrow().0.proved.as_ref().map(|it| it.digest);
+        CopyStatus {
+            role,
+            peer: pair.other.address.clone(),
+            is_candidate: self.has_inputs()
+                && pair.check_waiting().is_ok()
+                && pair.has_answer_within(RECENT),
+            freshness: pair.freshness(),
+            time: self.horizon.borrow().clock.time(self.now()),
+            lag: pair.lag(MOMENT),
+            named: status.incarnation,
+            saved_in: status.saved.as_ref().map(|it| it.cycle),
+            proved: proved.filter(|it| pair.check_waiting().is_err() || lock(&pair.stock).has(*it)),
+            trouble: status.own_trouble(),
+            is_stopped: status
+                .refused
+                .keys()
+                .any(|it| !AGEING.contains(&&**it) && it != FALLBACK),
+        }
+    }
+
+    /// A waiting copy is no standby until the active one has sent it inputs, or once that sends nothing.
+    pub(in crate::runner) fn check_updates(&self, pair: &Pair) {
+        let is_recent =
+            lock(&pair.updated_at).is_some_and(|it| self.now().steady <= it + ALARM_AFTER);
+        let text = || "the active copy doesn't keep this one up to date".into();
+        self.warn(STANDBY, (!is_recent || !self.has_inputs()).then(text));
+    }
+
+    /// It blocks.
+    fn take_update(&self, pair: &Pair, update: Update) -> Result<Receipt> {
+        let (mut last, (incarnation, count)) = (lock(&pair.mirror), update.number);
+        let behind = pair.check_waiting()?;
+        ensure!(incarnation >= behind, "incarnation {behind} has taken over");
+        let is_next = match update.is_whole {
+            true => incarnation != last.0 || count > last.1,
+            false => update.number == (last.0, last.1 + 1),
+        };
+        ensure!(is_next, "it has missed an update");
+        ensure!(self.step(|it| it.is_waiting()), "it is about to take over");
+        let afresh = update.is_whole.then_some(Entry::Afresh).into_iter();
+        self.post
+            .send(Event::Mirrored(afresh.chain(update.entries).collect()));
+        (*last, *lock(&pair.updated_at)) = (update.number, Some(self.now().steady));
+        let switches = self.step(|it| it.own_switches());
+        self.check_updates(pair);
+        Ok(Receipt {
+            is_in_touch: pair.has_answer_within(ALARM_AFTER),
+            switches,
+        })
+    }
+}

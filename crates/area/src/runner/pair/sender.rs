@@ -1,0 +1,263 @@
+//! The active copy's side. Nothing waits for it, and a standby that stays behind raises an alarm.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use documents::Holdings;
+use station::state::{Event, TICK};
+use station::status::STANDBY;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Pair;
+use super::messages::{Item, Lot, RECORD, Receipt, Request, Role, Update};
+use crate::runner::{Station, lock};
+
+/// An update goes at least this often, which finds a standby that has restarted.
+pub const UPDATE_EVERY: Duration = Duration::from_secs(2);
+/// The copies compare their documents at least this often, in case the standby can't call.
+const SHARE_EVERY: Duration = Duration::from_secs(5);
+const OFFER_EVERY: Duration = Duration::from_mins(5);
+pub const PIECE_BYTES: u64 = 1 << 20;
+/// Longer than a standby takes to restart.
+pub const ALARM_AFTER: Duration = Duration::from_secs(15);
+
+impl Pair {
+    /// Why the standby has lacked something for at least that long.
+    pub fn lag(&self, least: Duration) -> Option<String> {
+        let lags = lock(&self.lags);
+        let lasting = lags.iter().filter(|it| it.1.0.elapsed() >= least);
+        let (what, (_, cause)) = lasting.min_by_key(|it| *it.0 != RECORD)?;
+        let address = &self.other.address;
+        Some(format!(
+            "the copy at {address} lacks its newest {what}: {cause}"
+        ))
+    }
+
+    /// Whether an update has failed, or is slow.
+    pub(super) fn lacks_update(&self) -> bool {
+        (lock(&self.lags).get(RECORD)).is_some_and(|it| it.0.elapsed() > TICK)
+    }
+
+    /// Why the two have been out of step for some time.
+    fn trouble(&self, own: &Holdings) -> Option<String> {
+        let address = &self.other.address;
+        let awaited = self.awaited(own);
+        let mut ahead = lock(&self.ahead);
+        ahead.take_if(|it| own.knows(&it.1) || awaited.is_none());
+        *ahead = ahead.take().or(awaited.map(|it| (Instant::now(), it)));
+        let lack = match (self.lag(ALARM_AFTER), &*ahead) {
+            (Some(lag), _) => lag,
+            (_, Some((since, id))) if since.elapsed() >= ALARM_AFTER => {
+                let name = &id.name;
+                return Some(format!(
+                    "the copy at {address} can't pass on {name}: mend its link to this one"
+                ));
+            }
+            _ if self.is_other_cut_off.load(Relaxed) => {
+                format!("the copy at {address} doesn't reach the registry")
+            }
+            _ => return self.remark_on_first_files(),
+        };
+        Some(format!("it has no standby: {lack}"))
+    }
+
+    fn remark_on_first_files(&self) -> Option<String> {
+        let theirs = (self.heard.borrow().as_ref()).and_then(|it| it.replaced.clone());
+        let theirs = theirs.map(|it| (it, format!("the copy at {}", self.other.address)));
+        let own = lock(&self.replaced).clone();
+        let (file, copy) = own.map(|it| (it, "this copy".into())).or(theirs)?;
+        Some(format!(
+            "{copy} began with another {file}, which is now in its kept/replaced: \
+             deliver that if it is the right one, and otherwise remove it"
+        ))
+    }
+
+    async fn update(&self, number: (u64, u64), is_whole: bool) -> Result<Receipt> {
+        let mut entries = None;
+        self.outbox.send_if_modified(|(record, unsent)| {
+            let unsent = unsent.replace(Vec::new());
+            entries = is_whole.then(|| record.entries()).or(unsent);
+            false
+        });
+        let mut entries = entries.context("it has fallen far behind")?;
+        entries.retain(|it| !it.is_local());
+        let update = Update {
+            number,
+            is_whole,
+            entries,
+        };
+        let receipt: Receipt = self.other.call(Request::Update(update)).await?;
+        self.is_other_cut_off.store(!receipt.is_in_touch, Relaxed);
+        Ok(receipt)
+    }
+
+    /// Makes one try at sending something. After a failure, it pauses.
+    async fn attempt<T>(
+        &self,
+        what: &'static str,
+        send: impl Future<Output = Result<T>>,
+    ) -> Option<T> {
+        let slow = || (Instant::now(), "it is slow, or doesn't answer".into());
+        let since = lock(&self.lags).entry(what).or_insert_with(slow).0;
+        match send.await {
+            Ok(done) => {
+                lock(&self.lags).remove(what);
+                return Some(done);
+            }
+            Err(cause) => lock(&self.lags).insert(what, (since, format!("{cause:#}"))),
+        };
+        sleep(TICK).await;
+        None
+    }
+}
+
+impl Station {
+    pub(in crate::runner) async fn keep_shipping(self: &Arc<Self>) -> Infallible {
+        let Some(pair) = &self.pair else {
+            return pending().await;
+        };
+        tokio::select! {
+            biased;
+            never = self.keep_following(pair) => never,
+            never = self.ship_in_each_role(pair) => never,
+        }
+    }
+
+    async fn ship_in_each_role(self: &Arc<Self>, pair: &Pair) -> Infallible {
+        let mut roles = pair.role.subscribe();
+        loop {
+            lock(&pair.lags).clear();
+            lock(&pair.ahead).take();
+            let role = *roles.borrow_and_update();
+            let Role::Active { incarnation, token } = role else {
+                let watch = async {
+                    loop {
+                        if self.status.borrow().waiting.is_some() {
+                            self.check_updates(pair);
+                        }
+                        let now = self.now();
+                        let is_late = |it| now.steady > it + 2 * UPDATE_EVERY;
+                        if lock(&pair.updated_at).is_none_or(is_late) {
+                            self.meter_log.note_apart();
+                        }
+                        sleep(TICK).await;
+                    }
+                };
+                // A waiting copy sets its role anew every second.
+                tokio::select! {
+                    biased;
+                    _ = roles.wait_for(|it| matches!(it, Role::Active { .. })) => {}
+                    never = watch => return never,
+                    never = self.keep_sharing(pair) => return never,
+                }
+                continue;
+            };
+            let watch = async {
+                loop {
+                    *lock(&pair.updated_at) = Some(self.now().steady);
+                    self.warn(STANDBY, pair.trouble(&self.kept.holdings()));
+                    if pair.lacks_update() {
+                        self.meter_log.note_apart();
+                    }
+                    sleep(TICK).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = roles.changed() => {}
+                never = self.ship_record(pair, incarnation) => return never,
+                never = self.ship_files(pair, Lot::Proofs) => return never,
+                never = self.ship_files(pair, Lot::Archive) => return never,
+                never = watch => return never,
+                never = self.give_way_if_unfit(pair, token) => return never,
+            }
+        }
+    }
+
+    /// The documents go first, since a record may refer to them.
+    async fn ship_record(self: &Arc<Self>, pair: &Pair, incarnation: u64) -> Infallible {
+        let (mut notes, mut holdings) = (pair.outbox.subscribe(), self.kept.watch());
+        let (mut is_whole, mut count, mut shared_at) = (true, 0, Instant::now());
+        loop {
+            notes.mark_unchanged();
+            let has_news = pair.has_news(&holdings.borrow_and_update().clone());
+            count += 1;
+            let update = async {
+                if is_whole || has_news || shared_at.elapsed() >= SHARE_EVERY {
+                    shared_at = Instant::now();
+                    self.share(pair).await?;
+                }
+                pair.update((incarnation, count), is_whole).await
+            };
+            let Some(Receipt { switches, .. }) = pair.attempt(RECORD, update).await else {
+                is_whole = true;
+                continue;
+            };
+            if !switches.is_empty() {
+                self.post.send(Event::OthersSwitches(switches));
+            }
+            if std::mem::take(&mut is_whole) {
+                pair.proofs.send_replace(());
+                pair.archive.send_replace(());
+            }
+            tokio::select! {
+                biased;
+                _ = notes.changed() => {}
+                _ = holdings.changed() => {}
+                () = sleep(UPDATE_EVERY) => {}
+            }
+        }
+    }
+
+    async fn ship_files(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Infallible {
+        let mut changes = match lot {
+            Lot::Proofs => pair.proofs.subscribe(),
+            Lot::Archive => pair.archive.subscribe(),
+        };
+        loop {
+            changes.mark_unchanged();
+            if pair
+                .attempt(lot.name(), self.supply(pair, lot))
+                .await
+                .is_some()
+            {
+                _ = timeout(OFFER_EVERY, changes.changed()).await;
+            }
+        }
+    }
+
+    /// Returns once neither copy lacks anything.
+    async fn supply(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Result<()> {
+        let _names = match lot {
+            Lot::Proofs => None,
+            Lot::Archive => Some(pair.names.lock().await),
+        };
+        loop {
+            let owed = match lot {
+                Lot::Proofs => Vec::new(),
+                Lot::Archive => self.compare_archives(pair).await?,
+            };
+            let items = self.blocking(move |station| station.list(lot)).await?;
+            let lacking: Vec<Item> = pair.other.call(Request::Offer(lot, items)).await?;
+            if lacking.is_empty() && owed.is_empty() {
+                return Ok(());
+            }
+            for item in lacking {
+                for offset in (0..item.length).step_by(PIECE_BYTES as usize) {
+                    let (own, span) = (item.clone(), offset..item.length.min(offset + PIECE_BYTES));
+                    let bytes = self.blocking(move |it| it.read_piece(&own, span)).await?;
+                    let piece = Request::Piece(item.clone(), offset, bytes.into());
+                    pair.other.call::<()>(piece).await?;
+                }
+            }
+            for proof in owed {
+                self.collect(pair, proof).await?;
+                pair.collected.notify_one();
+            }
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! Each copy gives the other the documents that it lacks, with the verdicts on them.
+//!
+//! It is the same in every role, and any part of it may be lost, repeated or late. So a document gets
+//! to the copy that runs the area even while neither reaches the registry.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use agent::Site;
+use anyhow::Result;
+use documents::{Document, Holdings, Id, Inventory};
+use station::inputs::{METER, TIE_SWITCHES};
+use station::state::{Event, TICK, Testimony};
+use tokio::time::{sleep, timeout};
+
+use super::messages::{Offer, Reply, Request, Role, Stock};
+use super::sender::UPDATE_EVERY;
+use super::{Pair, first};
+use crate::runner::{Station, lock};
+
+/// A call carries at least one document, and otherwise no more than this.
+const BATCH_BYTES: usize = 256 << 20;
+/// After so many calls in a row, the journal gets its turn.
+const MOST_CALLS: usize = 4;
+
+impl Stock {
+    /// Whether its copy has accepted this, and holds it or what has replaced it.
+    pub fn has_accepted(&self, id: &Id) -> bool {
+        self.inventory.held.get(id) == Some(&true) || self.spent.contains(&(id.clone(), true))
+    }
+
+    /// Whether its copy lacks a document of these, or the verdict on one.
+    fn lacks_some_of(&self, own: &Holdings) -> bool {
+        own.documents().any(|Document { id, .. }| {
+            let is_held = self.inventory.holds(id) && !own.is_accepted(id);
+            !(is_held || self.inventory.held.get(id) == Some(&true))
+                && self.spent.iter().all(|it| it.0 != *id)
+        })
+    }
+}
+
+impl Pair {
+    /// Only a copy that has heard the note, and waits, knows that the other is the one to follow.
+    fn weigh(&self, mut theirs: Stock) -> Stock {
+        theirs.is_active &= self.check_waiting().is_ok();
+        theirs
+    }
+
+    fn stock_of(&self, own: &Holdings, theirs: &Inventory) -> Stock {
+        Stock {
+            is_active: matches!(*self.role.borrow(), Role::Active { .. }),
+            inventory: own.inventory(),
+            spent: own.spent_in(theirs),
+            strangers: first::strangers(own, theirs),
+            replaced: lock(&self.replaced).clone(),
+        }
+    }
+
+    fn their_inventory(&self) -> Inventory {
+        let heard = self.heard.borrow();
+        (heard.as_ref()).map_or_else(Inventory::default, |it| it.inventory.clone())
+    }
+
+    /// Whether the other copy has yet to hear of a document, a verdict or a retirement.
+    pub(super) fn has_news(&self, own: &Holdings) -> bool {
+        (self.heard.borrow().iter())
+            .all(|it| it.lacks_some_of(own) || !own.spent_in(&it.inventory).is_empty())
+    }
+
+    /// Whether the other copy was last known to hold the same documents, but for the meter's.
+    pub(super) fn has_same_documents(&self, own: &Holdings) -> bool {
+        let [mut own, mut theirs] = [own.inventory().held, self.their_inventory().held];
+        for held in [&mut own, &mut theirs] {
+            held.retain(|id, _| id.name.file != METER);
+        }
+        own == theirs
+    }
+
+    /// A document that the other copy has been unable to pass on.
+    pub(super) fn awaited(&self, own: &Holdings) -> Option<Id> {
+        let mut theirs = self.their_inventory().held.into_keys();
+        theirs.find(|it| !own.knows(it))
+    }
+}
+
+impl Station {
+    /// Whether the other copy has no need of this one's bytes.
+    pub(in crate::runner) fn is_passed_on(&self, id: &Id) -> bool {
+        (self.pair.iter()).all(|it| it.heard.borrow().iter().any(|it| it.has_accepted(id)))
+    }
+
+    /// The active copy shares before each update, and any other whenever it has something to give.
+    pub(super) async fn keep_sharing(self: &Arc<Self>, pair: &Pair) -> Infallible {
+        let (mut holdings, mut heard) = (self.kept.watch(), pair.heard.subscribe());
+        loop {
+            let own = holdings.borrow_and_update().clone();
+            let is_due = (heard.borrow_and_update().iter()).all(|it| it.lacks_some_of(&own));
+            if is_due && self.share(pair).await.is_err() {
+                sleep(TICK).await;
+                continue;
+            }
+            if is_due {
+                heard.mark_unchanged();
+            }
+            let change = async {
+                tokio::select! {
+                    biased;
+                    _ = holdings.changed() => {}
+                    _ = heard.changed() => {}
+                }
+            };
+            _ = timeout(UPDATE_EVERY, change).await;
+        }
+    }
+
+    pub(super) async fn share(self: &Arc<Self>, pair: &Pair) -> Result<()> {
+        let mut wanted = Vec::new();
+        for _ in 0..MOST_CALLS {
+            let own = self.kept.holdings();
+            let stock = pair.stock_of(&own, &pair.their_inventory());
+            let mut room = BATCH_BYTES;
+            let documents = wanted.iter().filter_map(|it| own.get(it)).take_while(|it| {
+                let left = room.saturating_sub(it.bytes.len());
+                std::mem::replace(&mut room, left) > 0
+            });
+            let offer = Offer {
+                documents: documents.cloned().collect(),
+                stock: stock.clone(),
+                clock: self.now().files,
+            };
+            let reply: Reply = pair.other.call(Request::Share(offer)).await?;
+            wanted = reply.wanted;
+            let is_told = own.spent_in(&reply.stock.inventory) == stock.spent
+                && first::strangers(&own, &reply.stock.inventory) == stock.strangers;
+            pair.heard.send_replace(Some(reply.stock.clone()));
+            pair.replied.send_replace(Some(reply.stock));
+            if wanted.is_empty() && is_told {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn take_share(self: &Arc<Self>, pair: &Pair, offer: Offer) -> Result<Reply> {
+        let (theirs, now) = (pair.weigh(offer.stock), self.now().files);
+        let mut documents = offer.documents;
+        for document in &mut documents {
+            // The clocks may differ, so it keeps its age.
+            let age = offer.clock.duration_since(document.arrived);
+            let arrived = now.checked_sub(age.unwrap_or_default());
+            document.arrived = arrived.unwrap_or(now).max(SystemTime::UNIX_EPOCH);
+        }
+        let note = self.take_stock(pair, &theirs, documents).await;
+        pair.heard.send_replace(Some(theirs.clone()));
+        let note = note?;
+        let own = self.kept.holdings();
+        let is_wanted = |it: &&Id| !own.knows(it) && is_welcome(it, &own, &theirs, &note);
+        Ok(Reply {
+            wanted: Vec::from_iter(theirs.inventory.held.keys().filter(is_wanted).cloned()),
+            stock: pair.stock_of(&own, &theirs.inventory),
+        })
+    }
+
+    /// Takes the verdicts in the other copy's replies. It is apart from [`Self::share`], since a disk that
+    /// is full or hangs here must not keep the journal from the copy that would take over.
+    pub(super) async fn keep_following(self: &Arc<Self>, pair: &Pair) -> Infallible {
+        let mut replied = pair.replied.subscribe();
+        loop {
+            let theirs = replied.borrow_and_update().clone();
+            if let Some(theirs) = theirs {
+                // A failure raises a fault, and the next reply is another try.
+                _ = self.take_stock(pair, &pair.weigh(theirs), Vec::new()).await;
+            }
+            _ = replied.changed().await;
+        }
+    }
+
+    async fn testimony(self: &Arc<Self>, others: impl Iterator<Item = Id>) -> Testimony {
+        let own = self.kept.holdings();
+        let all = own.documents().map(|it| it.id.clone()).chain(others);
+        let networks = Vec::from_iter(all.filter(|it| !it.name.file.ends_with(".csv")));
+        self.ask(|it| it.testimony(networks)).await
+    }
+
+    /// Only an active copy's verdict gets a document into the note, so that is a verdict too.
+    pub(in crate::runner) async fn accept_noted(self: &Arc<Self>) -> std::io::Result<()> {
+        let own = self.kept.holdings();
+        let mut ids = Vec::from_iter(own.documents().map(|it| it.id.clone()));
+        ids.retain(|it| !own.is_accepted(it));
+        if !ids.is_empty() {
+            let note = self.testimony(std::iter::empty()).await;
+            ids.retain(|it| note.vouches_for(it));
+            self.kept.accept(ids).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives the note that it went by.
+    async fn take_stock(
+        self: &Arc<Self>,
+        pair: &Pair,
+        stock: &Stock,
+        documents: Vec<Document>,
+    ) -> Result<Testimony> {
+        let note = self.testimony(stock.inventory.held.keys().cloned()).await;
+        let before = self.kept.holdings();
+        let saved = self.save_stock(stock, documents, &note).await;
+        let own = self.kept.holdings();
+        let mut ties = stock.inventory.held.keys();
+        let has_ties = ties.all(|it| it.name.file != TIE_SWITCHES || own.knows(it));
+        if let Err(error) = &saved {
+            self.fault(OTHERS, Some(format!("the {OTHERS} can't be kept: {error}")));
+        } else if stock
+            .inventory
+            .held
+            .keys()
+            .all(|it| own.knows(it) || first::is_first(it))
+        {
+            self.fault(OTHERS, None);
+        }
+        saved?;
+        let replaced = self.kept.replaced().await.unwrap_or_default();
+        *lock(&pair.replaced) = first::unsettled(&own, replaced);
+        if own != before {
+            self.blocking(Station::judge).await;
+        }
+        if has_ties {
+            self.post.send(Event::NoOtherSwitches);
+        }
+        Ok(note)
+    }
+
+    async fn save_stock(
+        self: &Arc<Self>,
+        theirs: &Stock,
+        mut documents: Vec<Document>,
+        note: &Testimony,
+    ) -> std::io::Result<()> {
+        if theirs.inventory.has_begun {
+            self.keep_first_files().await?;
+        }
+        for id in first::losers(&self.kept.holdings(), theirs, note) {
+            tracing::warn!(file = id.name.file, "the other copy began with another");
+            self.kept.set_aside(id).await?;
+        }
+        let own = self.kept.holdings();
+        documents.retain(|it| is_welcome(&it.id, &own, theirs, note));
+        self.kept.keep(documents).await?;
+        // The meter's log must have a document's rows before its bytes go.
+        let spent = theirs
+            .spent
+            .iter()
+            .filter(|it| it.1 && it.0.name.file == METER);
+        let spent = Vec::from_iter(spent.filter_map(|it| own.get(&it.0)).cloned());
+        if !spent.is_empty() {
+            let log = move |station: &Self| {
+                spent.iter().for_each(|it| station.log_meter(it));
+                station.meter_log.save()
+            };
+            self.on_disk(log).await.map_err(std::io::Error::other)?;
+        }
+        (self.kept.follow(&theirs.inventory, theirs.spent.clone())).await
+    }
+}
+
+/// What a fault says can't be saved.
+pub(super) const OTHERS: &str = "other copy's inputs";
+
+fn is_welcome(id: &Id, own: &Holdings, theirs: &Stock, note: &Testimony) -> bool {
+    !first::is_first(id) || first::is_welcome(id, own, theirs, note)
+}

@@ -1,0 +1,264 @@
+//! The proofs and their files of pages, in the state and in the archive, as both copies handle them.
+//!
+//! Such a file only grows, so its name and length say whether the standby has it. Every call blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use certificate::{Evidence, Spool};
+use disk::{Disk, RealDisk};
+use proofs::archive::{self, PAGES, Private, refers_to};
+use proofs::store::{PROOFS, decode_proof, is_proof};
+use summary::Digest;
+
+use super::Pair;
+use super::messages::{Item, Lot};
+use crate::runner::{Station, lock};
+
+/// Ends the name of a file that is still arriving.
+pub(super) const PART: &str = ".part";
+
+/// What a waiting copy knows of the files in its state.
+#[derive(Default)]
+pub struct Stock {
+    /// The proofs that this process was sent. Any other is asked for again, which checks its pages.
+    received: BTreeSet<String>,
+    /// The last proof whose pages were damaged, and those of its files that have yet to come again.
+    damaged: (String, BTreeSet<String>),
+    /// How many offers of the archive have come, and the number of the last of which it lacked nothing.
+    archive_offers: (u64, u64),
+    /// How many had come when each received proof was first left out of an offer.
+    dropped_at: BTreeMap<String, u64>,
+    /// Of its archive, in either role.
+    pub digests: super::archives::Digests,
+    /// Whether its archive's names have been held against the active copy's.
+    pub is_compared: bool,
+}
+
+impl Stock {
+    /// Whether the proof of this summary has come.
+    pub fn has(&self, summary: Digest) -> bool {
+        (self.received.iter()).any(|it| it.ends_with(&summary.to_string()))
+    }
+
+    /// Whether this archive has a proof that the active copy has dropped, if a schedule named it. That
+    /// copy archives it first, but the next offer of its archive may have been listed earlier.
+    fn is_archived_if_named(&mut self, proof: &str) -> bool {
+        let (count, last_met) = self.archive_offers;
+        last_met > *self.dropped_at.entry(proof.into()).or_insert(count) + 1
+    }
+}
+
+impl Station {
+    /// The disk that such files are on, and what their paths begin with.
+    fn shelf(&self, lot: Lot, is_pack: bool) -> Result<(Arc<dyn Disk>, String)> {
+        let folder = match lot {
+            Lot::Proofs if !is_pack => return Ok((self.around.disk.clone(), format!("{PROOFS}/"))),
+            Lot::Proofs => &self.config.state,
+            Lot::Archive => (self.config.archive.as_ref()).context("its config has no archive")?,
+        };
+        let disk = RealDisk::open(folder.join(if is_pack { PAGES } else { "" }))?;
+        Ok((Arc::new(disk), String::new()))
+    }
+
+    pub(super) fn place(&self, item: &Item) -> Result<(Arc<dyn Disk>, String)> {
+        let name = &item.name;
+        ensure!(
+            !name.contains('/') && !name.starts_with('.'),
+            "{name:?} is no file's name"
+        );
+        let (disk, folder) = self.shelf(item.lot, item.is_pack)?;
+        Ok((disk, folder + name))
+    }
+
+    pub(super) fn items(
+        &self,
+        lot: Lot,
+        is_pack: bool,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Result<Vec<Item>> {
+        let (disk, folder) = self.shelf(lot, is_pack)?;
+        let names = disk.list(folder.trim_end_matches('/'))?.into_iter();
+        let item = |name: String| {
+            let length = disk.length(&format!("{folder}{name}")).ok()??;
+            (length > 0).then_some(Item {
+                lot,
+                is_pack,
+                name,
+                length,
+            })
+        };
+        Ok(names.filter(|it| is_wanted(it)).filter_map(item).collect())
+    }
+
+    /// Pages come before the proofs that refer to them.
+    pub(super) fn list(&self, lot: Lot) -> Result<Vec<Item>> {
+        if lot == Lot::Archive && self.config.archive.is_none() {
+            return Ok(Vec::new());
+        } else if lot == Lot::Archive {
+            let proofs = self.items(lot, false, archive::is_proof)?;
+            return Ok([self.items(lot, true, |it| !it.contains('.'))?, proofs].concat());
+        }
+        let (proofs, mut users) = (self.items(lot, false, is_proof)?, Vec::new());
+        for proof in &proofs {
+            let (disk, path) = self.place(proof)?;
+            users.extend(disk.read(&path)?);
+        }
+        // Orders outlast their proof.
+        let orders = self
+            .pair
+            .iter()
+            .flat_map(|it| it.outbox.borrow().0.orders.clone());
+        users.extend(orders.filter_map(|it| Some(it.schedule.as_ref()?.index.to_vec())));
+        let is_used = |name: &str| users.iter().any(|it| refers_to(it, name));
+        Ok([self.items(lot, true, is_used)?, proofs].concat())
+    }
+
+    pub(super) fn read_piece(&self, item: &Item, span: Range<u64>) -> Result<Vec<u8>> {
+        let (disk, path) = self.place(item)?;
+        Ok(disk.read_span(&path, span)?)
+    }
+
+    /// Gives those that it lacks.
+    pub(super) fn take_offer(&self, pair: &Pair, lot: Lot, items: Vec<Item>) -> Result<Vec<Item>> {
+        pair.check_waiting()?;
+        let number = {
+            let count = &mut lock(&pair.stock).archive_offers.0;
+            *count += u64::from(lot == Lot::Archive);
+            *count
+        };
+        let mut lacking = Vec::new();
+        for item in &items {
+            let is_sound = lot == Lot::Archive
+                || match item.is_pack {
+                    true => !lock(&pair.stock).damaged.1.contains(&item.name),
+                    false => lock(&pair.stock).received.contains(&item.name),
+                };
+            if !(is_sound && self.has(item)? || self.copy_from_state(item).is_ok()) {
+                lacking.push(item.clone());
+            }
+        }
+        match lot {
+            _ if !lacking.is_empty() => {}
+            Lot::Proofs => self.remove_all_but(pair, &items)?,
+            Lot::Archive => lock(&pair.stock).archive_offers.1 = number,
+        }
+        Ok(lacking)
+    }
+
+    pub(super) fn has(&self, item: &Item) -> Result<bool> {
+        let (disk, path) = self.place(item)?;
+        Ok((disk.length(&path)?).is_some_and(|it| it >= item.length))
+    }
+
+    /// Most pages of the archive have crossed the link before.
+    fn copy_from_state(&self, item: &Item) -> Result<()> {
+        let original = Item {
+            lot: Lot::Proofs,
+            ..item.clone()
+        };
+        ensure!(item.lot == Lot::Archive && item.is_pack && self.has(&original)?);
+        let (disk, path) = self.place(item)?;
+        let folder = self.config.archive.as_ref().context("it has a place")?;
+        Ok(disk::replace_with(&*disk, &path, |draft| {
+            std::fs::copy(
+                self.solver.pages.join(&path),
+                folder.join(PAGES).join(draft),
+            )?;
+            archive::carry_over_pages(folder, &path, draft)
+        })?)
+    }
+
+    fn remove_all_but(&self, pair: &Pair, offered: &[Item]) -> Result<()> {
+        // Each list is made before the role is checked, so it has no file of this copy's own making.
+        let remove = |items: Vec<Item>| {
+            pair.check_waiting()?;
+            items.iter().try_for_each(|item| {
+                let (disk, path) = self.place(item)?;
+                lock(&pair.stock).received.remove(&item.name);
+                anyhow::Ok(disk.remove(&path)?)
+            })
+        };
+        let is_in = |items: &[Item], name: &str| items.iter().any(|it| it.name == name);
+        {
+            let Stock {
+                received,
+                dropped_at,
+                ..
+            } = &mut *lock(&pair.stock);
+            dropped_at.retain(|name, _| received.contains(name) && !is_in(offered, name));
+        }
+        // A proof that only this copy has stays until it is active again, and can archive it.
+        let is_spare = |name: &str| {
+            let stock = &mut lock(&pair.stock);
+            is_proof(name)
+                && !is_in(offered, name)
+                && (self.config.archive.is_none()
+                    || stock.received.contains(name) && stock.is_archived_if_named(name))
+        };
+        remove(self.items(Lot::Proofs, false, |it| it.ends_with(PART) || is_spare(it))?)?;
+        let (idle, used) = (Spool::idle_in(&self.solver.pages), self.list(Lot::Proofs)?);
+        let is_unused = |name: &str| {
+            idle.iter().any(|it| it == name) && !is_in(offered, name) && !is_in(&used, name)
+        };
+        remove(self.items(Lot::Proofs, true, |it| it.ends_with(PART) || is_unused(it))?)
+    }
+
+    pub(super) fn take_piece(
+        &self,
+        pair: &Pair,
+        item: &Item,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<()> {
+        pair.check_waiting()?;
+        let (disk, path) = self.place(item)?;
+        let part = format!("{path}{PART}");
+        let written = match offset {
+            0 => disk
+                .remove(&part)
+                .and_then(|()| disk.write(&part, 0, bytes)),
+            _ => disk.extend(&part, offset, bytes),
+        };
+        written.inspect_err(|_| drop(disk.remove(&part)))?;
+        if offset + (bytes.len() as u64) < item.length {
+            return Ok(());
+        }
+        if let (Lot::Archive, true, Some(folder)) = (item.lot, item.is_pack, &self.config.archive) {
+            archive::carry_over_pages(folder, &path, &part)?;
+        }
+        disk.sync(&part)?;
+        disk.rename(&part, &path)?;
+        match (item.lot, item.is_pack) {
+            (Lot::Archive, _) => {}
+            (Lot::Proofs, true) => drop(lock(&pair.stock).damaged.1.remove(&item.name)),
+            (Lot::Proofs, false) => {
+                let proof = disk.read(&path)?.unwrap_or_default();
+                self.check_pages(pair, &item.name, &proof)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Damaged pages are asked for once more. After that, the damage is the active copy's too.
+    fn check_pages(&self, pair: &Pair, name: &str, proof: &[u8]) -> Result<()> {
+        let is_intact = || {
+            let index = Private::decode(name, &decode_proof(proof)?).ok()?.evidence;
+            Some(
+                Evidence::from_bytes(&index, Some(&self.solver.pages))
+                    .ok()?
+                    .is_intact(),
+            )
+        };
+        if is_intact() == Some(true) || lock(&pair.stock).damaged.0 == name {
+            lock(&pair.stock).received.insert(name.into());
+        } else {
+            let packs = self.items(Lot::Proofs, true, |it| refers_to(proof, it))?;
+            lock(&pair.stock).damaged =
+                (name.into(), packs.into_iter().map(|it| it.name).collect());
+        }
+        Ok(())
+    }
+}

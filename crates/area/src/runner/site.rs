@@ -1,0 +1,468 @@
+//! The station as its agent sees it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
+use certificate::Evidence;
+use grid::Doubt;
+use jiff::Timestamp;
+use ledger::Fallback;
+use proofs::archive::Private;
+use proofs::store::proof_path;
+use serde_bytes::ByteBuf;
+use station::Urgency;
+use station::inputs::CHARGE;
+use station::record::{Duty, Orders};
+use station::search::{self, Case, Checked};
+use station::state::{Event, Note, State};
+use station::status::{GENEROUS, TWIN};
+use summary::{Delivery, Digest};
+use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
+
+use super::pair::Role;
+use super::{Station, lock};
+
+/// How long a verification waits for the outputs of the periods before its own.
+const CATCHING_UP: Duration = Duration::from_secs(10);
+/// How long a pass's outputs may wait for other areas' verifications, if their period is this far off.
+const GIVING_WAY: Duration = Duration::from_secs(2);
+const NOTICE: Duration = Duration::from_secs(30);
+/// How soon a wait notices what only time has changed.
+const POLL: Duration = Duration::from_millis(200);
+
+impl Station {
+    /// A trial that is dated today looks live to the agent.
+    pub(super) fn own(&self, setting: &Setting) -> Setting {
+        Setting {
+            is_live: setting.is_live && !self.config.trial,
+            ..setting.clone()
+        }
+    }
+
+    /// It blocks.
+    pub(super) fn hear(&self, setting: &Setting) {
+        let proof = setting
+            .saved
+            .map(|(cycle, summary)| proof_path(cycle, summary));
+        let lacks_proof = proof.is_some_and(|it| self.around.disk.exists(&it).is_ok_and(|it| !it));
+        let (setting, before) = (setting.clone().into(), self.horizon.borrow().clone());
+        self.post
+            .0
+            .send(Event::Heard {
+                setting,
+                lacks_proof,
+            })
+            .ok();
+        if self.step(|_| *self.horizon.borrow() != before) {
+            self.judge();
+        }
+    }
+
+    /// Returns once the state machine can answer for that setting.
+    async fn turn_to(self: &Arc<Self>, setting: &Setting) -> Setting {
+        let setting = self.own(setting);
+        let heard = setting.clone();
+        self.blocking(move |station| station.hear(&heard)).await;
+        self.until(State::is_ready).await;
+        setting
+    }
+
+    pub(super) async fn ask<T: Send + 'static>(
+        self: &Arc<Self>,
+        question: impl FnOnce(&State) -> T + Send + 'static,
+    ) -> T {
+        self.blocking(|station| station.step(question)).await
+    }
+
+    pub(super) async fn until(
+        self: &Arc<Self>,
+        holds: impl Fn(&State) -> bool + Copy + Send + 'static,
+    ) {
+        let mut stepped = self.stepped.subscribe();
+        while !self.ask(holds).await {
+            _ = timeout(POLL, stepped.changed()).await;
+        }
+    }
+
+    async fn carry_out(self: &Arc<Self>, decided: Checked) {
+        let Orders { start, is_live, .. } = decided.0;
+        // Outputs that nobody needs yet, and the readings that answer them, must not slow other areas' results.
+        let time = self.horizon.borrow().clock.time(self.now());
+        let turn = match decided.1.is_some() && (!is_live || time + NOTICE < start) {
+            true => timeout(
+                GIVING_WAY,
+                self.blocking(|it| it.await_turn(Urgency::Errand)),
+            )
+            .await
+            .ok(),
+            false => None,
+        };
+        self.post.send(Event::Decided(decided.into()));
+        // The next cycle's stores start from there.
+        self.until(State::has_carried_out).await;
+        drop(turn);
+        self.blocking(|station| {
+            station.judge();
+            // The next cycle's work must not slow the others' verification.
+            station.await_turn(Urgency::Errand);
+        })
+        .await;
+    }
+
+    /// The input to certify from. It blocks.
+    pub(super) fn study(&self, setting: &Setting) -> Input<Case> {
+        let like = self.studied.borrow().clone().map(|it| it.0);
+        let (revision, case) =
+            self.step(|state| (state.revision(), state.study(setting, like.as_ref())));
+        let study = case.map(|(case, remarks)| {
+            self.warn(CHARGE, remarks);
+            if like.is_none_or(|it| !Arc::ptr_eq(&it.day, &case.day)) {
+                self.warn_of_doubts(&case);
+            }
+            self.studied
+                .send_replace(Some((case.clone(), setting.gate)));
+            let day = self.solver.covering(&case).unwrap_or(case);
+            let (digest, terms) = (day.study(), day.terms().clone());
+            Study { digest, terms, day }
+        });
+        let files = Files {
+            model: (revision.value.as_ref()).map_or(Digest::of(&[]), |inputs| inputs.files),
+            revisions: revision.highest(),
+        };
+        Input { files, study }
+    }
+
+    fn warn_of_doubts(&self, case: &Case) {
+        let doubts = case.area.doubts(&case.conditions).unwrap_or_default();
+        // The registry knows these from the terms, which it lets in only if it is told to.
+        let is_term = |it: &Doubt| matches!(it, Doubt::NoBand | Doubt::NoForecastError);
+        for (topic, of_terms) in [(GENEROUS, false), ("terms", true)] {
+            let texts = doubts.iter().filter(|it| is_term(&it.0) == of_terms);
+            let text = Vec::from_iter(texts.map(|it| it.1.to_string())).join("; ");
+            self.warn(
+                topic,
+                (!text.is_empty()).then(|| format!("its sets may be generous: {text}")),
+            );
+        }
+    }
+
+    /// It blocks.
+    fn check(
+        &self,
+        setting: &Setting,
+        delivery: Delivery,
+        private: Option<Vec<u8>>,
+    ) -> Result<Checked, Rejection> {
+        let unpack = |bytes: Vec<u8>| {
+            let index = Private::decode("the proof", &bytes)?.evidence;
+            anyhow::Ok((
+                Evidence::from_bytes(&index, Some(&self.solver.pages))?,
+                index,
+            ))
+        };
+        let proof = private.map(unpack).transpose();
+        let (evidence, index) = proof
+            .map_err(|it| Rejection::unverifiable(format!("{it:#}")))?
+            .unzip();
+        let mut orders = Orders::of(
+            delivery,
+            index.unwrap_or_default(),
+            Duty::Follow,
+            setting.is_live,
+        );
+        orders.schedule.as_mut().expect("it was delivered").evidence = evidence;
+
+        let like = self.studied.borrow().clone().map(|it| it.0);
+        let rest = self.step(|state| {
+            let case = state.case_to_follow(setting, like.as_ref());
+            case.map(|it| state.rest_of(it, setting.is_live))
+        });
+        match search::verify(&rest.map_err(Rejection::unverifiable)?, orders) {
+            (checked, None) => Ok(checked.expect("a pass has outputs")),
+            (checked, Some(rejection)) => {
+                checked
+                    .into_iter()
+                    .for_each(|it| self.post.send(Event::Failed(it.into())));
+                Err(rejection)
+            }
+        }
+    }
+}
+
+impl Site for Station {
+    type Day = Case;
+    type Checked = Checked;
+
+    fn changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    fn has_standby(&self) -> bool {
+        self.pair.is_some()
+    }
+
+    async fn confer(
+        self: &Arc<Self>,
+        previous: u64,
+        tokens: Vec<u64>,
+    ) -> Result<Vec<u64>, &'static str> {
+        match &self.pair {
+            Some(pair) => {
+                let has_missed = self.ask(State::has_missed_input).await;
+                (pair.confer(previous, tokens, self.has_inputs(), has_missed)).await
+            }
+            // A copy of a state folder has its original's tokens too.
+            None if self.ask(State::is_foreign).await => Ok(Vec::new()),
+            None => Ok(tokens),
+        }
+    }
+
+    async fn keeps(self: &Arc<Self>) -> Option<Digest> {
+        let pair = self.pair.clone()?;
+        let left = (*lock(&pair.keeps))?;
+        self.catch_up(&pair).await;
+        let answers = self.blocking(move |it| it.has_inputs_of_summary(&pair));
+        answers.await.then_some(left)
+    }
+
+    async fn inherit(self: &Arc<Self>, setting: &Setting) -> Option<(Digest, Proof)> {
+        let setting = self.turn_to(setting).await;
+        self.blocking(move |it| it.inherited(&setting)).await
+    }
+
+    fn hear_inputs(&self, noted: &[u8]) {
+        self.post.send(Event::Noted(Note::decode(noted)));
+    }
+
+    async fn next_inputs(self: &Arc<Self>, noted: &[u8]) -> Vec<u8> {
+        self.next_note(noted).await
+    }
+
+    fn inputs_noted(&self) {
+        self.notary.grant();
+    }
+
+    async fn given_way(self: &Arc<Self>) {
+        match &self.pair {
+            Some(pair) => pair.was_given_way.notified().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    fn note_view(&self, setting: &Setting) {
+        self.post.send(Event::Viewed(self.own(setting).into()));
+    }
+
+    fn note_unheeded(&self, ties: BTreeMap<String, agent::Unheeded>) {
+        self.post.send(Event::Unheeded(ties));
+    }
+
+    fn note_unconfirmed(&self, is_awaited: bool) {
+        self.post.send(Event::Unconfirmed(is_awaited));
+    }
+
+    fn note_twin(&self, is_waiting: bool) {
+        let text = "A second copy of it is running, and nothing keeps that up to date";
+        self.warn(
+            TWIN,
+            (is_waiting && self.pair.is_none()).then(|| text.into()),
+        );
+    }
+
+    fn note_findings(&self, text: Option<String>) {
+        self.warn(station::status::PLANT, text);
+    }
+
+    fn stand_by(&self, cause: String) {
+        self.note_findings(None);
+        self.pair.iter().for_each(|it| self.check_updates(it));
+        self.post.send(Event::StandBy(cause));
+        // Only an agent at work could clear these.
+        ["proof", "archive"]
+            .into_iter()
+            .for_each(|it| self.fault(it, None));
+        self.warn(CHARGE, None);
+    }
+
+    async fn take_over(self: &Arc<Self>, incarnation: u64, token: u64) {
+        if let Some(pair) = &self.pair {
+            pair.role.send_replace(Role::Active { incarnation, token });
+            lock(&pair.keeps).take();
+        }
+        self.blocking(|station| {
+            // No update may come between these steps.
+            let _mirror = station.pair.as_ref().map(|it| lock(&it.mirror));
+            let Some(mut record) = station.step(|it| it.is_waiting().then(|| it.record())) else {
+                return;
+            };
+            record.open_evidence(&station.solver.pages);
+            lock(&station.solver.ration).resume(record.quota);
+            station.post.send(Event::TookOver(record.orders));
+        })
+        .await;
+    }
+
+    async fn input(self: &Arc<Self>, setting: &Setting) -> Input<Case> {
+        let setting = self.turn_to(setting).await;
+        self.blocking(move |station| station.study(&setting)).await
+    }
+
+    async fn summarise(
+        self: &Arc<Self>,
+        case: &Case,
+        coarse: Option<oneshot::Sender<Proof>>,
+    ) -> Result<Proof, String> {
+        let time = self.horizon.borrow().clock.time(self.now());
+        let gate = self.studied.borrow().as_ref().and_then(|it| it.1);
+        let to_gate = gate.and_then(|it| it.duration_since(time).try_into().ok());
+        let proof = self.solver.summarise(case.clone(), to_gate, coarse).await;
+        if let Some((start, used)) = lock(&self.solver.ration).to_save() {
+            self.post.send(Event::Quota(start, used));
+        }
+        proof.iter().for_each(|it| self.bequeath(case, it));
+        // Which readings are covered has changed with it.
+        self.changes.send_replace(());
+        proof
+    }
+
+    fn progress(&self, files: Files, progress: Progress) {
+        let (saved, uncertified) = match progress {
+            Progress::Working => (None, None),
+            Progress::Saved(saved) => {
+                self.pair.iter().for_each(|it| it.proofs.send_replace(()));
+                (Some(saved), None)
+            }
+            Progress::Uncertified(cause) => (None, Some(cause)),
+        };
+        self.status.send_modify(|status| {
+            (status.files, status.saved, status.uncertified) =
+                (Some(files.model), saved, uncertified);
+            let revisions = files.revisions.into_iter();
+            status.revisions = revisions.map(|it| (it.0, it.1.to_string())).collect();
+        });
+    }
+
+    async fn verify(
+        self: &Arc<Self>,
+        setting: &Setting,
+        delivery: &Delivery,
+        private: Option<Vec<u8>>,
+    ) -> Result<Checked, Rejection> {
+        let (setting, delivery) = (self.turn_to(setting).await, delivery.clone());
+        if setting.is_live {
+            self.compare_clocks().await;
+        }
+        // A document that came a moment ago is part of the input as it is now.
+        self.glimpse().await;
+        if setting.is_live {
+            let (start, basis) = (setting.start, self.ask(State::basis).await);
+            _ = timeout(
+                CATCHING_UP,
+                self.until(move |it| it.has_caught_up(start, basis)),
+            )
+            .await;
+        }
+        self.blocking(move |station| {
+            let _turn = station.await_turn(Urgency::Verification);
+            station.check(&setting, delivery, private)
+        })
+        .await
+    }
+
+    fn reported(&self, cycle: u64, verdict: ledger::Verdict) {
+        if verdict == ledger::Verdict::Unverifiable {
+            self.post.send(Event::Unverifiable(cycle));
+        }
+        let result = Some(station::Reported { cycle, verdict });
+        self.status
+            .send_if_modified(|it| std::mem::replace(&mut it.result, result) != result);
+    }
+
+    async fn follow(self: &Arc<Self>, cycle: u64, setting: &Setting, pass: Option<Pass<Checked>>) {
+        let Setting { start, is_live, .. } = self.turn_to(setting).await;
+        let decided = match pass {
+            Some(Pass::Checked(checked)) => checked,
+            Some(Pass::Earlier(delivery)) => (
+                Orders::of(*delivery, ByteBuf::new(), Duty::Follow, is_live),
+                None,
+            ),
+            None => (Orders::hold(cycle, start, is_live), None),
+        };
+        self.carry_out(decided).await;
+    }
+
+    async fn make_do(self: &Arc<Self>, setting: &Setting, failed: Delivery) {
+        let is_live = self.turn_to(setting).await.is_live;
+        let orders = Orders::of(failed, ByteBuf::new(), Duty::Watch, is_live);
+        self.carry_out((orders, None)).await;
+    }
+
+    fn has_archive(&self) -> bool {
+        self.config.archive.is_some()
+    }
+
+    async fn archive(self: &Arc<Self>, cycle: u64, private: Vec<u8>) -> std::io::Result<()> {
+        self.blocking(move |station| {
+            let (area, pages) = (&station.area, &station.solver.pages);
+            (station.config.archive.iter())
+                .try_for_each(|folder| proofs::archive::keep(folder, area, cycle, &private, pages))
+        })
+        .await?;
+        self.pair.iter().for_each(|it| it.archive.send_replace(()));
+        Ok(())
+    }
+
+    fn proofs_removed(&self) {
+        self.solver.tidy();
+    }
+
+    fn fault(&self, what: &'static str, cause: Option<String>) {
+        self.status
+            .send_if_modified(|status| status.set_unsaved(what, cause));
+    }
+
+    async fn has_followed(self: &Arc<Self>, start: Timestamp) -> bool {
+        self.ask(move |state| state.has_followed(start)).await
+    }
+
+    async fn lacks_orders(self: &Arc<Self>, setting: &Setting, start: Timestamp) -> bool {
+        self.turn_to(setting).await;
+        self.ask(move |state| state.lacks_orders(start)).await
+    }
+
+    async fn next_alarms(
+        self: &Arc<Self>,
+        saved: &BTreeMap<String, String>,
+    ) -> BTreeMap<String, String> {
+        let mut status = self.status.subscribe();
+        let news = status.wait_for(|it| it.alarms() != *saved).await;
+        news.expect("the station holds the sender").alarms()
+    }
+
+    async fn awaits_switch(self: &Arc<Self>, setting: &Setting) -> bool {
+        let setting = setting.clone();
+        self.ask(move |state| state.awaits_switch(&setting)).await
+    }
+
+    async fn fallback(self: &Arc<Self>, setting: &Setting) -> Option<Fallback> {
+        let setting = self.own(setting);
+        self.blocking(move |it| it.metered(&setting)).await
+    }
+
+    fn meter_log(&self) -> Option<&agent::MeterLog> {
+        Some(&self.meter_log)
+    }
+
+    fn drift_mva(&self) -> Option<f64> {
+        let day = self.studied.borrow().as_ref()?.0.day.clone();
+        Some(station::state::drift_mva(&day))
+    }
+
+    fn fallback_refused(&self, cause: Option<String>) {
+        self.post
+            .send(Event::Unused(station::status::FALLBACK, cause));
+    }
+}

@@ -1,0 +1,114 @@
+//! Which input the summary that is being made, or was made last, still answers.
+
+use std::sync::Arc;
+
+use certificate::outer::{bounds_cover, noise_of};
+use certificate::{Certified, Evidence};
+use grid::Day;
+use station::search::Case;
+use summary::{Digest, Summary};
+
+use super::Solver;
+use crate::runner::lock;
+
+pub struct Cover {
+    pub case: Case,
+    /// The best summary of it so far.
+    proved: Option<Proved>,
+    /// The last that it was found to cover.
+    covered: Case,
+}
+
+struct Proved {
+    /// A coarse summary's may have newer charges than the case's.
+    day: Arc<Day>,
+    summary: Summary,
+    evidence: Evidence,
+}
+
+impl Proved {
+    fn new(case: &Case, (summary, evidence): (Summary, Evidence)) -> Self {
+        Self {
+            day: case.day.clone(),
+            summary,
+            evidence,
+        }
+    }
+
+    fn covers(&self, day: &Day) -> bool {
+        certificate::covers(day, &self.summary, &self.evidence) && bounds_cover(&self.day, day)
+    }
+}
+
+impl Cover {
+    pub fn new(case: &Case) -> Self {
+        Self {
+            case: case.clone(),
+            proved: None,
+            covered: case.clone(),
+        }
+    }
+
+    pub fn proved(case: &Case, parts: (Summary, Evidence)) -> Self {
+        Self {
+            proved: Some(Proved::new(case, parts)),
+            ..Self::new(case)
+        }
+    }
+
+    /// Takes a coarse summary `of` its case, or of one that it has covered. If a reading that came meanwhile
+    /// is outside that, it gives the case to make another of.
+    pub fn take_coarse(&mut self, of: &Case, coarse: &Certified) -> Option<Case> {
+        let coarse = Proved::new(of, (coarse.summary().clone(), coarse.evidence().clone()));
+        if self.covered.digest == of.digest || coarse.covers(&self.covered.day) {
+            self.proved.get_or_insert(coarse);
+            return None;
+        }
+        Some(self.newest())
+    }
+
+    /// Whether a reading has come since the run for `case` was ordered.
+    pub fn has_news_for(&self, case: &Case) -> bool {
+        self.case.digest == case.digest && self.covered.digest != case.digest
+    }
+
+    /// Its case with the newest reading that it has covered.
+    pub fn newest(&self) -> Case {
+        let mut newest = self.covered.clone();
+        // Its own may be cut to the enrolment.
+        Arc::make_mut(&mut newest.day).exchange = self.case.day.exchange.clone();
+        newest
+    }
+
+    /// Whether nothing has changed in its periods but the stores' charges, and those only a little.
+    pub fn covers(&mut self, case: &Case) -> bool {
+        let own = &self.case;
+        let is_alike = || {
+            let on_own_files = || own.area.day(&case.conditions).map(|it| Digest(it.digest()));
+            Arc::ptr_eq(&own.area, &case.area) || on_own_files() == Ok(case.digest)
+        };
+        let is_near = || match &self.proved {
+            Some(proved) => proved.covers(&case.day),
+            None => {
+                let mut stores = own.day.stores.iter().zip(&case.day.stores);
+                stores.all(|(own, new)| (own.energy - new.energy).abs() <= noise_of(own))
+                    && bounds_cover(&own.day, &case.day)
+            }
+        };
+        let covers = own.has_network_of(&case.conditions)
+            && own.day.has_forecast_of(&case.day)
+            && own.terms() == case.terms()
+            && (self.covered.digest == case.digest || is_alike() && is_near());
+        if covers {
+            self.covered = case.clone();
+        }
+        covers
+    }
+}
+
+impl Solver {
+    /// Takes another process's summary for the last that it made.
+    pub fn adopt(&self, case: &Case, summary: Summary, evidence: Evidence) {
+        *lock(&self.cover) = Some(Cover::proved(case, (summary, evidence)));
+    }
+}

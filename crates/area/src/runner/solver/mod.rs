@@ -1,0 +1,343 @@
+//! Runs the summariser on a thread that can be abandoned, and that yields to more urgent work.
+
+mod cover;
+mod effort;
+mod leisure;
+mod pace;
+mod pages;
+mod ration;
+
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use agent::Proof;
+use anyhow::ensure;
+use certificate::{Certified, Evidence, Spool};
+use proofs::archive::{self, Origin, PAGES, Private};
+use station::search::Case;
+use station::{Config, inputs};
+use summariser::{Error, Run, Settings, WarmStart};
+use tokio::sync::oneshot;
+
+use cover::Cover;
+use effort::Effort;
+use pace::{Outlook, Pace, SHORT_RUN};
+use pages::{Damaged, Pages};
+use ration::Ration;
+
+use super::lock;
+use crate::turns::Board;
+
+/// Input is restless if it has come this soon after the last, twice running. It has settled once
+/// it has stood this long.
+const SETTLING: Duration = Duration::from_secs(1);
+
+/// A coarse summary is made if the full one looks like taking longer than this, since an administrator may
+/// close the gate at any time. The second is for gates that wait.
+const ALLOWED: [Duration; 2] = [Duration::from_secs(1), Duration::from_mins(1)];
+/// How often that is judged again while it runs.
+const LOOK: Duration = Duration::from_millis(200);
+/// How often a coarse summary is made again, for a reading that came meanwhile and is outside it.
+const MOST_AGAIN: usize = 3;
+
+pub struct Solver {
+    /// How many proofs' pages are being synced.
+    pub securing: tokio::sync::watch::Sender<usize>,
+    /// The folder that evidence is spooled to.
+    pub pages: PathBuf,
+    pub board: Board,
+    pub packs: Pages,
+    /// The last coarse summary's, which keeps its pages while its proof is on the way to the disk.
+    coarse: Mutex<Option<Evidence>>,
+    cover: Mutex<Option<Cover>>,
+    pub(super) ration: Mutex<Ration>,
+    settings: Settings,
+    threads: Option<usize>,
+    gate_waits: bool,
+    has_threads: bool,
+    archives: bool,
+    /// Its lock also makes a new run wait until an abandoned one has let go of its memory.
+    warm: Mutex<WarmStart>,
+    /// When the last two runs began.
+    began: Mutex<[Option<Instant>; 2]>,
+    /// What a period took in the last long run.
+    per_period: Mutex<Option<Duration>>,
+}
+
+impl Solver {
+    pub fn new(config: &Config, has_threads: bool) -> Self {
+        let mut settings = Settings::default();
+        settings.threads = config.threads();
+        settings.tolerance = config.tolerance.unwrap_or(settings.tolerance);
+        Self {
+            securing: Default::default(),
+            pages: config.state.join(PAGES),
+            board: if has_threads {
+                Board::of_this_machine()
+            } else {
+                Board::NONE
+            },
+            has_threads,
+            packs: Pages::new(&config.state),
+            coarse: Mutex::default(),
+            cover: Mutex::default(),
+            ration: Mutex::default(),
+            settings,
+            threads: config.threads.map(|_| config.threads()),
+            gate_waits: config.gate_waits,
+            archives: config.archive.is_some(),
+            warm: Mutex::default(),
+            began: Mutex::default(),
+            per_period: Mutex::default(),
+        }
+    }
+
+    pub fn effort(&self, case: &Case) -> Effort {
+        Effort::expected(&case.day, *lock(&self.per_period))
+    }
+
+    /// As [`agent::Site::summarise`], with the time until the gate, if that is known.
+    pub async fn summarise(
+        self: &Arc<Self>,
+        case: Case,
+        to_gate: Option<Duration>,
+        coarse: Option<oneshot::Sender<Proof>>,
+    ) -> Result<Proof, String> {
+        let wait = lock(&self.ration).wait(case.day.start, to_gate);
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+        if !self.has_threads {
+            let full =
+                summariser::summarise(&case.day, &self.settings, &mut lock(&self.warm), &|_, _| {
+                    ControlFlow::Continue(())
+                });
+            let proof = full
+                .map_err(Into::into)
+                .and_then(|it| self.pack(&it, &case));
+            return proof.map_err(|error| format!("{error:#}"));
+        }
+        let outlook = Outlook {
+            restless_until: self.note_new_run(),
+            allowed: coarse
+                .as_ref()
+                .map(|_| ALLOWED[usize::from(self.gate_waits)]),
+            threads: self.threads,
+        };
+        let (solver, effort) = (self.clone(), self.effort(&case));
+        let (sender, receiver) = oneshot::channel();
+        *lock(&self.cover) = Some(Cover::new(&case));
+        *lock(&self.coarse) = None;
+        std::thread::spawn(move || {
+            crate::os::work_in_background();
+            let is_abandoned = || sender.is_closed();
+            let attempt = |coarse| {
+                let claim = solver.board.claim(effort.time_left());
+                let pace = Pace::new(claim, effort, outlook, &is_abandoned);
+                let full = solver.solve(&case, &pace, coarse)?;
+                // Waiting for the disk takes no turn.
+                drop(pace);
+                ensure!(!is_abandoned(), Error::Cancelled);
+                Ok((solver.pack(&full, &case)?, full))
+            };
+            let outcome = attempt(coarse).or_else(|error| match error.is::<Damaged>() {
+                true => {
+                    tracing::warn!("{error}, so every period is proved again");
+                    *lock(&solver.warm) = WarmStart::default();
+                    attempt(None)
+                }
+                false => Err(error),
+            });
+            let outcome = outcome.map(|(proof, full)| (proof, full, case));
+            sender.send(outcome).ok();
+        });
+        let crashed = |_| Err(anyhow::anyhow!("the summariser stopped unexpectedly"));
+        let outcome = receiver.await.unwrap_or_else(crashed);
+        let mut cover = lock(&self.cover);
+        cover.take_if(|_| outcome.is_err());
+        let (proof, full, case) = outcome.map_err(|error| format!("{error:#}"))?;
+        *cover = Some(Cover::proved(&case, full.into_parts()));
+        Ok(proof)
+    }
+
+    /// Removes the pages that nothing needs, in the background.
+    pub fn tidy(self: &Arc<Self>) {
+        let solver = self.clone();
+        if self.has_threads {
+            tokio::task::spawn_blocking(move || solver.packs.remove_unused());
+        }
+    }
+
+    /// The case of the last run, if its summary answers this one too. It blocks.
+    pub fn covering(&self, case: &Case) -> Option<Case> {
+        let mut cover = lock(&self.cover);
+        let cover = cover.as_mut()?;
+        cover.covers(case).then(|| cover.case.clone())
+    }
+
+    /// Returns the instant from which its input counts as settled.
+    fn note_new_run(&self) -> Instant {
+        let (mut began, now) = (lock(&self.began), Instant::now());
+        let runs = [began[0], began[1], Some(now)];
+        *began = [runs[1], runs[2]];
+        match runs {
+            [Some(first), Some(second), _] if (second - first).max(now - second) < SETTLING => {
+                now + SETTLING
+            }
+            _ => now,
+        }
+    }
+
+    fn solve(
+        &self,
+        case: &Case,
+        pace: &Pace,
+        mut coarse: Option<oneshot::Sender<Proof>>,
+    ) -> anyhow::Result<Certified> {
+        let mut warm = lock(&self.warm);
+        self.packs.remove_unused();
+        pace.set_up();
+        pace.await_turn()?;
+        let spool = self.packs.spool();
+        // A coarse summary has no room beside a store that its plan fills, so it would only be made twice.
+        let is_due = coarse.is_some() && pace.is_late();
+        let newest = (lock(&self.cover).as_ref())
+            .filter(|it| is_due && it.has_news_for(case))
+            .map(Cover::newest);
+        if let Some(newest) = &newest
+            && let Ok(run) = Run::resuming(&newest.day, spool.clone(), pace, &mut warm)
+        {
+            self.send_coarse((&run, &spool), [case, newest], pace, &mut coarse);
+        }
+        let run = Run::resuming(&case.day, spool.clone(), pace, &mut warm)?;
+        let full = run.begin_full(&self.settings, &mut warm);
+        let is_long = full.open_periods() > SHORT_RUN;
+        pace.open(full.open_periods());
+        coarse.take_if(|_| !is_long);
+        if pace.is_late() {
+            self.send_coarse((&run, &spool), [case; 2], pace, &mut coarse);
+        }
+        let full = std::thread::scope(|scope| {
+            let (running, ended) = mpsc::channel::<()>();
+            let (run, coarse) = ((&run, &spool), &mut coarse);
+            if coarse.is_some() {
+                scope.spawn(move || {
+                    while ended.recv_timeout(LOOK) == Err(RecvTimeoutError::Timeout) {
+                        if pace.is_late() {
+                            return self.send_coarse(run, [case; 2], pace, coarse);
+                        }
+                    }
+                });
+            }
+            let full = full.finish().inspect(|_| pace.end());
+            drop(running);
+            full
+        });
+        if is_long && full.is_ok() {
+            *lock(&self.per_period) = Some(lock(&pace.effort).per_period());
+        }
+        // A failure stops its run, but a coarse summary may still be found.
+        if coarse.is_some() && full.as_ref().is_err_and(|it| *it != Error::Cancelled) {
+            drop(run);
+            self.send_coarse(
+                (
+                    &Run::resuming(&case.day, spool.clone(), pace, &mut warm)?,
+                    &spool,
+                ),
+                [case; 2],
+                pace,
+                &mut coarse,
+            );
+        }
+        Ok(full?)
+    }
+
+    /// The run is `of` the case, or of a newer reading. It does nothing without a sender, and keeps it if the run is stopped.
+    fn send_coarse(
+        &self,
+        (run, spool): (&Run, &Spool),
+        [case, of]: [&Case; 2],
+        pace: &Pace,
+        sender: &mut Option<oneshot::Sender<Proof>>,
+    ) {
+        let Some(taken) = sender.take() else { return };
+        let packed = pace.coarsely(|| self.counting_coarse((run, spool), [case, of], pace));
+        let packed = packed.and_then(|(coarse, case)| {
+            *lock(&self.coarse) = Some(coarse.evidence().clone());
+            self.pack(&coarse, &case)
+        });
+        match packed {
+            Ok(proof) => drop(taken.send(proof)),
+            Err(error) if error.downcast_ref() == Some(&Error::Cancelled) => *sender = Some(taken),
+            Err(error) => {
+                pace.lacks_coarse();
+                tracing::warn!(%error, "there is no coarse summary");
+            }
+        }
+    }
+
+    /// One that covers the newest reading, and the case that it was proved for.
+    fn counting_coarse(
+        &self,
+        (run, spool): (&Run, &Spool),
+        [case, of]: [&Case; 2],
+        pace: &Pace,
+    ) -> anyhow::Result<(Certified, Case)> {
+        let (mut coarse, mut of) = (run.coarse()?, of.clone());
+        for again in 0.. {
+            let mut cover = lock(&self.cover);
+            let own = cover.as_mut().filter(|it| it.case.digest == case.digest);
+            let Some(newest) = own.and_then(|it| it.take_coarse(&of, &coarse)) else {
+                break;
+            };
+            drop(cover);
+            ensure!(again < MOST_AGAIN, "the stores' readings keep changing");
+            coarse = Run::new(&newest.day, spool.clone(), pace)?.coarse()?;
+            of = newest;
+        }
+        Ok((coarse, of))
+    }
+
+    fn pack(&self, certified: &Certified, case: &Case) -> anyhow::Result<Proof> {
+        let evidence = certified.evidence().to_index()?;
+        self.securing.send_modify(|it| *it += 1);
+        let secured = self.packs.secure(certified.evidence());
+        self.securing.send_modify(|it| *it -= 1);
+        secured?;
+        let inputs = case.revision.value.clone().map_err(anyhow::Error::msg)?;
+        let proof = archive::proof_digest(inputs.files, &case.conditions, &evidence);
+        let summary = certified.encoded().naming(proof);
+        lock(&self.ration).note(case.day.start, summary.len() as u64);
+        let origin = self.archives.then(|| {
+            anyhow::Ok(Origin {
+                files: inputs::area_files(&case.revision.files)?,
+                conditions: (*case.conditions).clone(),
+                summary: summary.clone().into(),
+            })
+        });
+        let private = Private {
+            evidence: evidence.into(),
+            origin: origin.transpose()?,
+        };
+        let private = private.encode()?;
+        Ok(Proof { summary, private })
+    }
+}
+
+#[cfg(test)]
+impl Solver {
+    /// Makes a run that is started now wait long.
+    pub fn hold_up(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
+        let (solver, (locked, is_locked)) = (self.clone(), mpsc::channel());
+        let holder = tokio::task::spawn_blocking(move || {
+            let _warm = lock(&solver.warm);
+            locked.send(()).unwrap();
+            std::thread::sleep(3 * ALLOWED[0]);
+        });
+        is_locked.recv().unwrap();
+        async { holder.await.unwrap() }
+    }
+}

@@ -1,0 +1,89 @@
+//! An area that queues for a core, on a machine that other areas keep busy.
+
+use super::*;
+use crate::turns::Board;
+
+/// What it makes behind another area that expects to have the only core for `busy`. If `is_early`,
+/// the other keeps the core until a first summary has come. Otherwise gates wait.
+async fn summaries(busy: Duration, gate: Option<Duration>, is_early: bool) -> Vec<Quality> {
+    let (rig, case) = Rig::with_whole_day().await;
+    let mut config = rig.station.config.clone();
+    config.gate_waits = !is_early;
+    let mut solver = Solver::new(&config, true);
+    solver.board = Board::in_folder(&rig.folder, 1).patient();
+    let mut other = solver.board.claim(busy);
+    other.work = busy;
+    assert!(other.renew(Urgency::FirstSummary));
+
+    let (solver, (sender, mut coarse)) = (Arc::new(solver), oneshot::channel());
+    let full = tokio::spawn(async move { solver.summarise(case, gate, Some(sender)).await });
+    let mut proofs = Vec::new();
+    if is_early {
+        let first = tokio::time::timeout(Duration::from_mins(2), &mut coarse).await;
+        proofs.push(first.expect("it has no summary").unwrap());
+        assert!(!full.is_finished());
+    }
+    drop(other);
+    proofs.push(full.await.unwrap().unwrap());
+    proofs.extend(coarse.try_recv());
+    let quality = |proof: Proof| summary::Summary::decode(&proof.summary).unwrap().quality;
+    proofs.into_iter().map(quality).collect()
+}
+
+const BUSY: Duration = Duration::from_secs(10);
+
+#[tokio::test]
+async fn a_queued_area_makes_a_coarse_summary_at_once_if_the_gate_may_be_near() {
+    for gate in [None, Some(BUSY)] {
+        let made = summaries(BUSY, gate, true).await;
+        assert_eq!(made, [Quality::Coarse, Quality::Full]);
+    }
+}
+
+#[tokio::test]
+async fn it_makes_none_if_gates_wait() {
+    assert_eq!(summaries(BUSY, None, false).await, [Quality::Full]);
+}
+
+#[tokio::test]
+async fn a_gate_that_closes_unannounced_while_it_queues_finds_a_summary() {
+    let made = summaries(BUSY, Some(PERIOD.unsigned_abs()), true).await;
+    assert_eq!(made, [Quality::Coarse, Quality::Full]);
+}
+
+/// The battery must end the day with what it holds, so no summary of that has room for it to hold less.
+#[tokio::test]
+async fn a_reading_that_the_coarse_summary_does_not_cover_gets_another() {
+    let (rig, _) = Rig::with_whole_day().await;
+    let settings = rig.read("area.toml");
+    rig.put(
+        "area.toml",
+        &format!("battery_end_charge = 0.6\n{settings}"),
+    );
+    let setting = Setting {
+        periods: 96,
+        ..setting(0)
+    };
+    let study = async || rig.station.input(&setting).await.study.unwrap().day;
+    let case = study().await;
+    rig.put("charge.csv", &CHARGE.replace("1.2", "1.199"));
+    let read = study().await;
+
+    let mut solver = Solver::new(&rig.station.config, true);
+    solver.board = Board::in_folder(&rig.folder, 1).patient();
+    let (mut first, mut second) = (solver.board.claim(BUSY), solver.board.claim(BUSY));
+    second.work = BUSY;
+    assert!(first.renew(Urgency::Verification) && !second.renew(Urgency::FirstSummary));
+    let (solver, (sender, coarse)) = (Arc::new(solver), oneshot::channel());
+    let mut full = std::pin::pin!(solver.summarise(case, None, Some(sender)));
+    assert!(futures::poll!(&mut full).is_pending());
+    assert!(solver.covering(&read).is_some());
+    drop(first);
+    let coarse = coarse.await.expect("it has no coarse summary");
+    let summary = summary::Summary::decode(&coarse.summary).unwrap();
+    let index = archive::Private::decode("the proof", &coarse.private)
+        .unwrap()
+        .evidence;
+    let evidence = certificate::Evidence::from_bytes(&index, Some(&solver.pages)).unwrap();
+    assert!(certificate::covers(&read.day, &summary, &evidence));
+}

@@ -1,0 +1,99 @@
+//! A meter that shows the forecast to be far out raises an alarm, and nothing else does.
+
+use station::status::CONTRADICTED;
+
+use super::plant::Plant;
+use super::*;
+
+const ERRORS: [f64; 2] = [0.02, 0.05];
+
+fn meter(plant: &mut Plant, p_mw: f64) -> Option<String> {
+    let row = format!("time,p_mw,q_mvar\n{},{p_mw},0", plant.now());
+    plant.rig.put("meter.csv", &row);
+    alarm(plant)
+}
+
+/// What the registry, and so the console, is told.
+fn alarm(plant: &mut Plant) -> Option<String> {
+    plant.wait(Duration::from_secs(1));
+    plant.rig.status().alarms().remove(CONTRADICTED)
+}
+
+fn forecast(plant: &mut Plant, mill_mw: f64) -> Option<String> {
+    plant.load = (-1..9).map(|it| (it, mill_mw)).collect();
+    plant.forecast(-1);
+    alarm(plant)
+}
+
+#[test]
+fn a_forecast_of_zeros_raises_an_alarm_until_it_is_mended() {
+    let mut plant = Plant::new([1.0; 2], ERRORS);
+    assert_eq!(alarm(&mut plant), None);
+    let text = forecast(&mut plant, 0.0).unwrap();
+    assert!(
+        text.contains("read 1.000 MW") && text.contains("make 0.000 MW"),
+        "{text}"
+    );
+    let mut status = plant.rig.status();
+    status.files = Some(Digest::of(&[]));
+    // It fails its health, but another copy would be no better.
+    assert_eq!(
+        (status.trouble(), status.own_trouble()),
+        (Some(text.clone()), None)
+    );
+    // Another reading costs the registry no write.
+    assert_eq!(meter(&mut plant, 1.01), Some(text));
+    assert_eq!(forecast(&mut plant, 1.0), None);
+}
+
+#[test]
+fn a_reading_raises_it_only_far_beyond_the_stated_errors_and_the_next_ends_it() {
+    let mut plant = Plant::new([1.0; 2], ERRORS);
+    let raised = [1.1, 0.9, 1.3, 1.0, -1.0, 1.02].map(|it| meter(&mut plant, it).is_some());
+    assert_eq!(raised, [false, false, true, false, true, false]);
+    let mut certain = Plant::new([1.0; 2], [0.0; 2]);
+    assert_eq!(
+        [forecast(&mut certain, 0.0), meter(&mut certain, 1.9)],
+        [None, None]
+    );
+}
+
+#[tokio::test]
+async fn an_area_that_follows_its_setpoints_raises_none_even_as_they_change() {
+    let mut plant = Plant::new([1.0; 2], ERRORS);
+    plant.pass_fallback(0.2).await;
+    plant.pass_fallback(1.7).await;
+    // Each reading stands while the next period begins, and the devices take a moment to follow.
+    for (period, minutes, p_mw) in [
+        (0, 0.2, 1.0),
+        (0, 0.4, 0.6),
+        (0, 7.0, 0.2),
+        (1, 0.3, 0.2),
+        (1, 2.0, 1.7),
+    ] {
+        plant.go_to(period, minutes);
+        assert_eq!(
+            [alarm(&mut plant), meter(&mut plant, p_mw)],
+            [None, None],
+            "{period} {minutes}"
+        );
+    }
+    // New outputs hold the setpoint by the new forecast, but the reading is from before them.
+    plant.go_to(1, 4.0);
+    assert!(forecast(&mut plant, 0.0).is_some());
+}
+
+#[tokio::test]
+async fn a_mean_that_is_dated_at_the_end_of_its_period_is_held_against_that_period() {
+    for (mean_mw, is_raised) in [(0.2, false), (2.6, true)] {
+        let mut plant = Plant::new([1.0; 2], ERRORS);
+        plant.pass_fallback(0.2).await;
+        plant.pass_fallback(1.7).await;
+        plant.go_to(0, 0.2);
+        plant.go_to(1, 0.0);
+        let row = format!("time,p_mw,q_mvar\n{},{mean_mw},0", plant.now());
+        plant.go_to(1, 2.0);
+        plant.rig.put("meter.csv", &row);
+        assert_eq!(alarm(&mut plant).is_some(), is_raised, "{mean_mw}");
+    }
+}

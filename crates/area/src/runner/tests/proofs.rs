@@ -1,0 +1,114 @@
+//! An area's own files: what it keeps, what it removes, and whose folders it may use.
+
+mod depot;
+
+use super::*;
+
+impl Rig {
+    async fn prove(&self) -> Proof {
+        let case = self.station.input(&setting(0)).await.study.unwrap().day;
+        self.station.summarise(&case, None).await.unwrap()
+    }
+
+    fn packs(&self) -> Vec<PathBuf> {
+        let files = self.station.solver.pages.read_dir().unwrap();
+        files.map(|file| file.unwrap().path()).collect()
+    }
+
+    async fn reprove(&self, cycle: u64, proof: Proof) {
+        self.station.archive(cycle, proof.private).await.unwrap();
+        let file = format!("archive/cycle-{cycle}.proof");
+        reprove(&self.folder.path().join(file)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn no_summary_rests_on_pages_that_are_lost_or_damaged() {
+    let rig = Rig::with_readings();
+    rig.prove().await;
+    for pack in rig.packs() {
+        let mut bytes = fs::read(&pack).unwrap();
+        bytes.iter_mut().take(1).for_each(|byte| *byte ^= 1);
+        fs::write(pack, bytes).unwrap();
+    }
+    rig.reprove(1, rig.prove().await).await;
+    fs::remove_dir_all(&rig.station.solver.pages).unwrap();
+    rig.reprove(2, rig.prove().await).await;
+}
+
+#[tokio::test]
+async fn damage_in_the_state_never_replaces_an_archived_page() {
+    let rig = Rig::with_readings();
+    rig.reprove(1, rig.prove().await).await;
+    let pack = rig.packs().remove(0);
+    // The next summary keeps one of the two periods, and the page of the other is then damaged.
+    rig.put("profiles.csv", &forecast([0.5, 1.0, 1.0, 1.0]));
+    let second = rig.prove().await;
+    let index = archive::Private::decode("", &second.private)
+        .unwrap()
+        .evidence;
+    let evidence = certificate::Evidence::from_bytes(&index, pack.parent()).unwrap();
+    let mut bytes = vec![0; pack.metadata().unwrap().len() as usize + 1];
+    for (_, at, page) in evidence.intact_pages().filter(|it| pack.ends_with(it.0)) {
+        bytes[at as usize..][..page.len()].copy_from_slice(&page);
+    }
+    assert!(bytes.iter().any(|it| *it != 0));
+    fs::write(&pack, bytes).unwrap();
+    rig.reprove(2, second).await;
+    reprove(&rig.folder.path().join("archive/cycle-1.proof")).unwrap();
+}
+
+#[tokio::test]
+async fn pages_stay_only_while_a_saved_proof_or_the_process_needs_them() {
+    let rig = Rig::with_readings();
+    let saved = rig.prove().await;
+    let users = rig.station.solver.pages.join("pages-of-mine.txt");
+    fs::write(&users, "").unwrap();
+    disk::replace(&*rig.station.around.disk, "proofs/1", &saved.private).unwrap();
+    for tenths in 1..9 {
+        rig.put("profiles.csv", &forecast([f64::from(tenths) / 10.0; 20]));
+        rig.prove().await;
+    }
+    assert!(
+        rig.packs().len() <= 4 && users.exists(),
+        "{:?}",
+        rig.packs()
+    );
+    rig.reprove(1, saved).await;
+}
+
+#[tokio::test]
+async fn a_cycle_that_comes_again_replaces_no_proof() {
+    let rig = Rig::with_readings();
+    let first = rig.prove().await;
+    let aside = format!("archive/cycle-1-{:.12}.proof", Digest::of(&first.private));
+    rig.reprove(1, first).await;
+    rig.put("profiles.csv", &forecast([0.5; 20]));
+    rig.reprove(1, rig.prove().await).await;
+    reprove(&rig.folder.path().join(aside)).unwrap();
+}
+
+#[test]
+fn folders_that_must_differ_are_checked_at_the_start() {
+    let rig = Rig::new();
+    let cause = |area, change: fn(&mut Config)| {
+        let mut config = rig.station.config.clone();
+        change(&mut config);
+        config.claim_folders(area).err().unwrap().to_string()
+    };
+    let in_folder = |it: &mut Config| it.outputs = Some(it.state.join(".."));
+    assert!(cause("a", in_folder).contains("would replace its devices.csv"));
+    let in_state = |it: &mut Config| it.archive = Some(it.state.clone());
+    assert!(cause("a", in_state).contains("archive and state must differ"));
+    let claim = rig.station.config.claim_folders("a").unwrap();
+    assert!(cause("a", |_| ()).contains("another process is using"));
+    drop(claim);
+    assert!(cause("b", |_| ()).contains("belongs to area a"));
+    assert!(cause("b", |it| it.state.push("b")).contains("kept belongs to area a"));
+    let apart = |it: &mut Config| {
+        [&mut it.state, &mut it.folder]
+            .into_iter()
+            .for_each(|it| it.push("c"))
+    };
+    assert!(cause("b", apart).contains("archive belongs to area a"));
+}

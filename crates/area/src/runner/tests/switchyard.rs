@@ -1,0 +1,345 @@
+//! Gateways' points, beside the operator's files.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use station::telecontrol::{DevicePoint, PointId, PointKind, PointReading, PointState, Switchgear};
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Bus 2 has a spur to each of these, in this order.
+fn network(spurs: [u8; 3]) -> String {
+    let buses = [3, 4, 5].map(|it| format!("; {it} 1 0.1 0 0 0 1 1 0 20 1 1.1 0.9"));
+    let branches = spurs.map(|it| format!("; 2 {it} 0.001 0.001 0 9 0 0 0 0 1 -360 360"));
+    let with_buses = NETWORK.replace("0.9]", &format!("0.9{}]", buses.concat()));
+    with_buses.replace("360]", &format!("360{}]", branches.concat()))
+}
+
+impl Rig {
+    fn with_spurs() -> Self {
+        let rig = Self::with_readings();
+        rig.put("network.m", &network([3, 4, 5]));
+        rig.digest().unwrap();
+        rig
+    }
+
+    /// As its source sends it now.
+    fn point(&self, kind: PointKind, name: &str, address: u32, is_on: bool) -> PointReading {
+        self.wait(SECOND);
+        let (name, address, now) = (name.into(), (1, address), lock(&self.machine.time).0);
+        PointReading {
+            id: PointId {
+                kind,
+                name,
+                address,
+            },
+            last: Some(PointState {
+                is_on,
+                since: now,
+                confirmed: now,
+            }),
+            is_believed: true,
+        }
+    }
+
+    fn tell(&self, gateway: &str, points: &[PointReading]) {
+        let (gateway, points) = (gateway.into(), points.to_vec());
+        let told = Switchgear {
+            gateway,
+            points,
+            stores: Vec::new(),
+            devices: Vec::new(),
+            dropped: Vec::new(),
+        };
+        self.station.post.send(Event::Points(told.into()));
+        self.guard();
+    }
+
+    fn tell_one(&self, kind: PointKind, name: &str, is_on: bool) {
+        self.tell("g", &[self.point(kind, name, 1, is_on)]);
+    }
+
+    /// The open spurs, counted from 1, and whether the farm is out.
+    fn switched_off(&self) -> (Vec<usize>, bool) {
+        let conditions = self.study(&setting(0)).study.unwrap().day.conditions;
+        let open = conditions.branches.iter().filter(|it| !it.1);
+        (
+            open.map(|it| it.0 - 1).collect(),
+            conditions.out_of_service.contains("farm"),
+        )
+    }
+}
+
+#[test]
+fn the_day_has_the_last_confirmed_states_whatever_gateways_files_and_restarts_do() {
+    let points = [
+        (PointKind::Breaker, "bus:2-3"),
+        (PointKind::Breaker, "bus:3-2"),
+        (PointKind::Breaker, "bus:2-4"),
+        (PointKind::Outage, "farm"),
+    ];
+    for seed in 0..10 {
+        let (mut rig, mut random) = (Rig::with_spurs(), ChaCha8Rng::seed_from_u64(seed));
+        let read =
+            |rig: &Rig, at: usize, is_on| rig.point(points[at].0, points[at].1, at as u32, is_on);
+        let (mut truth, mut hand_switch) = ([true; 4], true);
+        let mut gateways = ["g", "h"].map(|it| (it, [0, 1, 2, 3].map(|at| read(&rig, at, true))));
+        gateways.iter().for_each(|it| rig.tell(it.0, &it.1));
+        for step in 0..60 {
+            let (name, known) = &mut gateways[random.random_range(0..2)];
+            let (at, coin) = (random.random_range(0..4), random.random_bool(0.5));
+            match random.random_range(0..8) {
+                // The other gateway is deaf to it.
+                0..2 => (truth[at], known[at]) = (coin, read(&rig, at, coin)),
+                2 => known[at].is_believed = false,
+                3 => (known.iter_mut()).for_each(|it| (it.last, it.is_believed) = (None, false)),
+                4 => {
+                    hand_switch = coin;
+                    rig.put(
+                        "switching.csv",
+                        &format!("branch,closed\nbus:2-5,{}\n", u8::from(coin)),
+                    );
+                }
+                5 => rig.put("outages.csv", if coin { "id\nshed\n" } else { "id\n" }),
+                6 => {
+                    rig.restart();
+                    rig.digest().unwrap();
+                }
+                _ => drop(rig.wait(SECOND * 20)),
+            }
+            rig.tell(name, known);
+            let closed = [true, truth[0] && truth[1], truth[2], hand_switch];
+            let open = Vec::from_iter((0..4).filter(|it| !closed[*it]));
+            assert_eq!(
+                rig.switched_off(),
+                (open, truth[3]),
+                "seed {seed}, step {step}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_row_overrules_only_a_point_that_nobody_vouches_for_and_only_if_it_is_newer() {
+    let rig = Rig::with_spurs();
+    rig.put("switching.csv", "branch,closed\nbus:2-3,1\n");
+    rig.tell_one(PointKind::Breaker, "bus:2-3", false);
+    rig.wait(SECOND * 31);
+    assert_eq!(rig.switched_off().0, [1]);
+    assert_eq!(rig.read("switching.csv"), "branch,closed\nbus:2-3,1\n");
+    assert!(!rig.status().points["breaker"]["bus:2-3"]);
+
+    rig.tell_one(PointKind::Breaker, "bus:2-3", true);
+    rig.put("switching.csv", "branch,closed\nbus:2-3,0\n");
+    assert!(rig.switched_off().0.is_empty());
+    rig.wait(SECOND * 31);
+    assert_eq!(rig.switched_off().0, [1]);
+}
+
+#[test]
+fn only_its_source_and_not_a_gateways_repeat_makes_a_point_later_than_a_row() {
+    let rig = Rig::with_spurs();
+    let closed = [rig.point(PointKind::Breaker, "bus:2-3", 1, true)];
+    rig.tell("g", &closed);
+    rig.wait(SECOND);
+    rig.put("switching.csv", "branch,closed\nbus:2-3,0\n");
+    rig.wait(SECOND);
+    rig.tell("g", &closed);
+    rig.wait(SECOND * 31);
+    assert_eq!(rig.switched_off().0, [1]);
+
+    rig.tell_one(PointKind::Breaker, "bus:2-3", true);
+    rig.wait(SECOND * 31);
+    assert!(rig.switched_off().0.is_empty());
+}
+
+#[test]
+fn a_stale_state_that_may_be_older_or_newer_than_a_row_leaves_no_day_until_a_delivery() {
+    let rig = Rig::with_spurs();
+    let mut stale = rig.point(PointKind::Breaker, "bus:2-3", 1, true);
+    stale.is_believed = false;
+    rig.wait(SECOND);
+    rig.put("switching.csv", "branch,closed\nbus:2-3,0\n");
+    rig.tell("g", &[stale]);
+    assert!(
+        rig.digest()
+            .unwrap_err()
+            .contains("either may be the later")
+    );
+    rig.wait(SECOND);
+    rig.put("switching.csv", "branch,closed\nbus:2-3,0\n");
+    assert_eq!(rig.switched_off().0, [1]);
+}
+
+#[test]
+fn a_first_delivery_that_repeats_an_inherited_opening_is_not_passed_over() {
+    let rig = Rig::with_spurs();
+    let deliver = || rig.put("switching.csv", "branch,closed\nbus:2-3,0\n");
+    deliver();
+    rig.tell_one(PointKind::Breaker, "bus:2-3", true);
+    rig.wait(SECOND * 31);
+    assert!(rig.switched_off().0.is_empty());
+    deliver();
+    assert!(rig.digest().is_err());
+    rig.wait(SECOND);
+    deliver();
+    assert_eq!(rig.switched_off().0, [1]);
+}
+
+#[test]
+fn a_removed_point_leaves_no_state_behind_and_bares_no_stale_row() {
+    let rig = Rig::with_spurs();
+    rig.put("outages.csv", "id\nfarm\n");
+    rig.tell_one(PointKind::Breaker, "bus:2-3", false);
+    rig.tell_one(PointKind::Outage, "farm", false);
+    rig.tell("g", &[]);
+    assert_eq!(rig.switched_off(), (vec![], false));
+    rig.put("outages.csv", "id\nfarm\nshed\n");
+    assert!(rig.switched_off().1);
+}
+
+#[test]
+fn a_point_whose_branch_has_moved_leaves_no_day_until_it_is_renamed() {
+    let mut rig = Rig::with_spurs();
+    rig.tell_one(PointKind::Breaker, "2", true);
+    rig.put("network.m", &network([4, 3, 5]));
+    rig.put("switching.csv", "branch,closed\nbus:2-3,1\n");
+    rig.restart();
+    assert!(rig.digest().unwrap_err().contains("points file"));
+    rig.tell_one(PointKind::Breaker, "2", false);
+    assert!(rig.status().refused["points"].contains("points file"));
+    rig.tell_one(PointKind::Breaker, "bus:2-3", false);
+    assert_eq!(rig.switched_off().0, [2]);
+}
+
+#[test]
+fn a_move_that_cannot_be_saved_leaves_no_day_and_is_not_acknowledged() {
+    let rig = Rig::with_spurs();
+    let points = vec![rig.point(PointKind::Breaker, "bus:2-3", 1, false)];
+    let told = Arc::new(Switchgear {
+        gateway: "g".into(),
+        stores: Vec::new(),
+        devices: Vec::new(),
+        dropped: Vec::new(),
+        points,
+    });
+    let receipt = || rig.station.step(|it| it.receipt(&told));
+    rig.station.post.send(Event::Points(told.clone()));
+    assert_eq!(receipt(), None);
+    rig.station
+        .post
+        .send(Event::Saved(Err("it is full".into())));
+    assert!(receipt().unwrap().is_err());
+    assert!(rig.digest().unwrap_err().contains("it is full"));
+    rig.wait(SECOND);
+    assert_eq!(
+        (receipt(), rig.switched_off().0),
+        (Some(Ok(vec![])), vec![1])
+    );
+}
+
+#[test]
+fn only_a_closing_reports_a_feeder_and_a_contradiction_leaves_no_day() {
+    let mut rig = Rig::with_spurs();
+    let mut config = rig.station.config.clone();
+    config.ties.push(agent::Tie {
+        tie: "t".into(),
+        branch: "bus:2-3".into(),
+    });
+    rig.restart_with(&config);
+    let fed_by = |feeder: &str, neighbour: &str| {
+        let tie = ledger::Tie {
+            feeder: feeder.into(),
+            neighbour: neighbour.into(),
+            revision: 0,
+            token: 0,
+            switched_at: Timestamp::UNIX_EPOCH,
+            disputed: false,
+            reports: BTreeMap::new(),
+            spells: Vec::new(),
+        };
+        let setting = Setting {
+            feeders: [("t".into(), feeder.into())].into(),
+            ties: [("t".into(), tie)].into(),
+            ..setting(0)
+        };
+        rig.study(&setting).study.map(drop)
+    };
+    let reported = || {
+        Vec::from_iter(
+            rig.station
+                .step(|it| it.record().switches)
+                .into_iter()
+                .map(|it| it.feeder),
+        )
+    };
+    fed_by("a", "b").unwrap();
+    rig.tell_one(PointKind::Tie, "t", true);
+    fed_by("a", "b").unwrap();
+    assert!(fed_by("b", "a").unwrap_err().contains("tie t is on"));
+    rig.tell_one(PointKind::Tie, "t", true);
+    rig.tell_one(PointKind::Tie, "t", false);
+    fed_by("b", "a").unwrap();
+    assert!(fed_by("a", "b").unwrap_err().contains("tie t is off"));
+    assert!(reported().is_empty());
+    rig.tell_one(PointKind::Tie, "t", true);
+    assert_eq!(reported(), ["a"]);
+}
+
+#[test]
+fn a_store_that_takes_anothers_id_gets_neither_its_points_nor_its_reading() {
+    let mut plant = plant::Plant::new([1.0; 2], [0.0; 2]);
+    let usual = plant.rig.read("devices.csv");
+    let deliver = |rig: &Rig, row: &str| {
+        rig.wait(SECOND);
+        rig.put("devices.csv", &format!("{usual}\n{row}"));
+        rig.guard();
+    };
+    let wire = |rig: &Rig, address| {
+        let point = DevicePoint {
+            id: "storage:0".into(),
+            is_input: false,
+            address: (1, address),
+        };
+        let told = Switchgear {
+            gateway: "g".into(),
+            devices: vec![point],
+            ..Switchgear::default()
+        };
+        rig.station.post.send(Event::Points(told.into()));
+        rig.guard();
+    };
+    let read = |plant: &plant::Plant| {
+        plant.rig.wait(SECOND);
+        let row = format!("time,id,mwh\n{},storage:0,1", plant.now());
+        plant.rig.put("charge.csv", &row);
+    };
+    let is_idle = |plant: &plant::Plant| {
+        let study = plant.rig.study(&plant.registry).study;
+        study.map(|it| it.day.idle.contains(&"storage:0".into()))
+    };
+    let [mill, yard] =
+        ["2,battery,1,0,,2", "3,battery,2,0,,4"].map(|it| format!("storage:0,{it},0.5,,,"));
+    deliver(&plant.rig, &mill);
+    wire(&plant.rig, 7);
+    read(&plant);
+    ["", &mill]
+        .into_iter()
+        .for_each(|it| deliver(&plant.rig, it));
+    assert_eq!(is_idle(&plant), Ok(false));
+
+    deliver(&plant.rig, &yard);
+    assert!(is_idle(&plant).unwrap_err().contains("would become"));
+    ["", &yard]
+        .into_iter()
+        .for_each(|it| deliver(&plant.rig, it));
+    plant.rig.restart();
+    assert!(is_idle(&plant).unwrap_err().contains("address 7"));
+    wire(&plant.rig, 7);
+    assert!(is_idle(&plant).unwrap_err().contains("address 7"));
+    wire(&plant.rig, 8);
+    assert_eq!(is_idle(&plant), Ok(true));
+    read(&plant);
+    assert_eq!(is_idle(&plant), Ok(false));
+}

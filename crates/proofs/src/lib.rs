@@ -1,0 +1,6 @@
+//! Where an area keeps its proofs: the recent ones in its state ([`store`]), those that a schedule
+//! named in its [`archive`], and copies of those in an object store ([`depot`]).
+
+pub mod archive;
+pub mod depot;
+pub mod store;

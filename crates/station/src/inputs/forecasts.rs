@@ -1,0 +1,167 @@
+//! `profiles.csv`. For each period the highest revision with such a row stands.
+//!
+//! The highest is part of the model. Lower ones have the rows that it has dropped, which the record
+//! keeps with their figures, and any that lie past its end.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use documents::{Document, File, Id, Revision, Snapshot};
+use grid::table::Cell;
+use grid::{AreaFiles, Forecast, PERIOD};
+use jiff::Timestamp;
+
+use super::docket::{Docket, Verdict, revision};
+use super::model::Reader;
+use super::{FORECAST, Inputs, succession, table};
+use crate::record::KEPT_BEFORE;
+
+/// A forecast of which some row stands.
+#[derive(Clone)]
+pub struct Issue {
+    pub id: Id,
+    pub rows: Arc<Forecast>,
+    /// Whether it and every higher one came after the model, so that it can't be in an older one's units.
+    pub is_for_model: bool,
+}
+
+impl Issue {
+    pub fn periods(&self) -> Range<Timestamp> {
+        periods(&self.rows)
+    }
+}
+
+fn periods(forecast: &Forecast) -> Range<Timestamp> {
+    forecast.start..forecast.start + PERIOD * forecast.periods as i32
+}
+
+/// Whether the `others` have all of these periods.
+fn are_covered(own: Range<Timestamp>, others: &[Range<Timestamp>]) -> bool {
+    let mut next = own.start;
+    while let Some(other) = others.iter().find(|it| it.contains(&next)) {
+        next = other.end;
+    }
+    next >= own.end
+}
+
+/// The accepted documents.
+#[derive(Clone, Default)]
+pub struct Forecasts(BTreeMap<Id, Arc<Forecast>>);
+
+impl Forecasts {
+    pub fn follow(&mut self, docket: &Docket) {
+        let mut known = std::mem::take(&mut self.0);
+        for document in docket.accepted(FORECAST) {
+            let read = || {
+                Forecast::parse(FORECAST, &document.bytes)
+                    .ok()
+                    .map(Arc::new)
+            };
+            let rows = known.remove(&document.id).or_else(read);
+            self.0.extend(rows.map(|it| (document.id.clone(), it)));
+        }
+    }
+
+    /// Judges those that are below the highest.
+    pub fn judge_late(&mut self, docket: &mut Docket, reader: Reader, set: &Snapshot<Inputs>) {
+        let Some((files, previous)) = set.in_force() else {
+            return;
+        };
+        for document in docket.unjudged(FORECAST) {
+            if !docket.is_passed(document) {
+                continue;
+            }
+            let mut late = files.clone();
+            late.insert(FORECAST.into(), document.to_file());
+            let below = self.0.range(..&document.id).next_back().map(|it| &**it.1);
+            let judged = documents::parse(&reader, &late, set.in_force()).and_then(|inputs| {
+                (docket.arrivals).admit_late_forecast(&inputs, previous, below)?;
+                succession::admit_periods(&inputs)?;
+                Ok(inputs.area.forecast.clone())
+            });
+            let higher = Vec::from_iter(self.0.range(&document.id..).map(|it| periods(it.1)));
+            let verdict = match judged {
+                Err(cause) => Verdict::Refused(cause),
+                Ok(rows) if are_covered(periods(&rows), &higher) => Verdict::Replaced,
+                Ok(rows) => {
+                    self.0.insert(document.id.clone(), rows.into());
+                    Verdict::Accepted
+                }
+            };
+            docket.rule(document, verdict);
+        }
+    }
+
+    /// Whether it came after a higher revision that it rolls on from, as when a feed has lost count.
+    pub fn has_fallen(&self, document: &Document, highest: &Document) -> bool {
+        let spans = [document, highest].map(|it| self.0.get(&it.id).map(|it| periods(it)));
+        matches!(spans, [Some(own), Some(other)] if own.start >= other.start && own.end > other.end)
+            && document.arrived > highest.arrived
+    }
+
+    /// In rising revision.
+    pub fn issues(&self, docket: &Docket, inputs: Option<&Inputs>) -> Vec<Issue> {
+        let network = inputs.map(|it| &*it.network_file);
+        let model = [AreaFiles::SETTINGS, AreaFiles::DEVICES].into_iter();
+        let model = model.chain(network).filter_map(|it| docket.highest(it));
+        let model = model.filter(|it| revision(it) != Revision::FIRST);
+        let modelled = model.map(|it| it.arrived).max().unwrap_or(UNIX_EPOCH);
+        let cycle = docket.arrivals.known.cycle;
+        let from = cycle.map_or(Timestamp::MIN, |it| it.0 - PERIOD * KEPT_BEFORE);
+        let (mut issues, mut higher) = (Vec::new(), Vec::new());
+        let mut earliest = None::<SystemTime>;
+        for document in docket.of(FORECAST).rev() {
+            let Some(rows) = self.0.get(&document.id) else {
+                continue;
+            };
+            let own = periods(rows);
+            // One that an earlier release kept only to judge a model by has no date.
+            let is_needed = !are_covered(own.start.max(from)..own.end, &higher)
+                && document.arrived > UNIX_EPOCH;
+            if issues.is_empty() || is_needed {
+                let came = earliest.map_or(document.arrived, |it| it.min(document.arrived));
+                issues.push(Issue {
+                    id: document.id.clone(),
+                    rows: rows.clone(),
+                    is_for_model: came >= modelled,
+                });
+                earliest = Some(came);
+                higher.push(own);
+            }
+        }
+        issues.reverse();
+        issues
+    }
+}
+
+/// The highest forecast, with the rows that lower ones have past its end. `None` if they have none.
+pub fn lengthened(issues: &[Issue], highest: &File) -> Option<File> {
+    let (last, lower) = issues.split_last()?;
+    let (start, mut columns) = last.rows.excerpt(last.periods())?;
+    let mut end = last.periods().end;
+    let has_row = |it: &&Issue, time| it.periods().contains(&time);
+    while let Some(issue) = (lower.iter().rfind(|it| has_row(it, end))).filter(|it| it.is_for_model)
+    {
+        // A column that it lacks is dropped, and the whole is then invalid if a device needs that.
+        columns.retain(|name, values| {
+            let value = issue.rows.series(name, end, 1).ok().flatten();
+            values.extend(value.iter().flat_map(|it| *it));
+            value.is_some()
+        });
+        end += PERIOD;
+    }
+    let header = Vec::from_iter(["time"].into_iter().chain(columns.keys().map(|it| &**it)));
+    let times = (0..)
+        .map(|row| start + PERIOD * row)
+        .take_while(|it| *it < end);
+    let rows = times.enumerate().map(|(row, time)| {
+        let values = columns.values().map(move |it| Cell::Number(it[row]));
+        [Cell::Time(time)].into_iter().chain(values)
+    });
+    let keeps_load = last.rows.series("load", start, 1) == Ok(None)
+        || columns.keys().any(|it| Forecast::key(it) == "load");
+    (end > last.periods().end && keeps_load)
+        .then(|| File::new(table(&header, rows).into(), highest.delivered))
+}

@@ -1,0 +1,484 @@
+//! Judges an area's documents, and says what is in force. It reads no clock and touches no file.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use agent::{MeterRows, Tie};
+use documents::{Document, Holdings, Id, Name, Revision, Snapshot};
+
+use super::charge::Charges;
+use super::docket::{Docket, First, Verdict, revision};
+use super::forecasts::{self, Forecasts, Issue};
+use super::meter::Meter;
+use super::model::Reader;
+use super::ties::Switches;
+use super::whole::Whole;
+use super::{
+    AGEING, CHARGE, Current, FIXED_NAMES, FORECAST, Horizon, InForce, Inputs, METER, TIE_SWITCHES,
+    Used, succession,
+};
+use crate::clock::{Now, Sighting};
+
+/// How many of one file's documents are kept that aren't accepted, and how many while readings can't be judged.
+const MOST_REFUSED: usize = 16;
+const MOST_WAITING: usize = 4096;
+/// How many networks are kept that the settings don't name.
+const MOST_UNREAD: usize = 4;
+/// How many verdicts outlast their documents, for senders who have yet to be told.
+const MOST_PAST: usize = 8192;
+
+/// All that one hearing goes by.
+#[derive(Clone, Copy)]
+pub struct Hearing<'a> {
+    pub holdings: &'a Holdings,
+    /// They count until `holdings` have begun.
+    pub first: &'a First,
+    /// More documents, which are on trial or have yet to be synced.
+    pub unkept: &'a [Document],
+    /// By file, why something that lies in the folder is refused.
+    pub strays: &'a BTreeMap<String, String>,
+    pub horizon: &'a Horizon,
+    pub now: Now,
+    /// Whether the folder has been looked at, since it may have more.
+    pub is_complete: bool,
+    /// Only the active copy may.
+    pub may_judge: bool,
+    /// Whether higher revisions have had all of these dates.
+    pub is_metered: &'a dyn Fn(Revision, &MeterRows) -> bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Judge {
+    area: String,
+    ties: Vec<Tie>,
+    verdicts: BTreeMap<Id, Verdict>,
+    past: VecDeque<(Id, Verdict)>,
+    sightings: BTreeMap<Id, Sighting>,
+    /// What the last hearing went by.
+    horizon: Horizon,
+    first: Option<First>,
+    whole: Whole,
+    forecasts: Forecasts,
+    /// The inputs with a lengthened forecast, and the model and the issues that they were made from.
+    lengthened: Option<(Arc<Inputs>, Vec<Id>, Snapshot<Inputs>)>,
+    meter: Meter,
+    charges: Arc<Charges>,
+    switches: Switches,
+    current: Option<Current>,
+    spent: Vec<Id>,
+}
+
+impl Judge {
+    pub fn new(area: &str, ties: &[Tie]) -> Self {
+        Self {
+            area: area.into(),
+            ties: ties.into(),
+            ..Self::default()
+        }
+    }
+
+    /// Gives each state that the inputs go through, if they change. A first hearing begins with what
+    /// was accepted before it.
+    pub fn hear(&mut self, hearing: Hearing) -> Vec<Current> {
+        let Hearing { holdings, now, .. } = hearing;
+        let first = Some(hearing.first).filter(|_| !holdings.has_begun());
+        let unkept = first
+            .iter()
+            .flat_map(|it| &it.documents)
+            .chain(hearing.unkept);
+        let all = holdings.documents().chain(unkept).map(|it| (&it.id, it));
+        let all = BTreeMap::from_iter(all);
+        self.prepare(&all, first, hearing);
+
+        let mut by_file = BTreeMap::<_, Vec<_>>::new();
+        for (id, document) in all {
+            by_file.entry(&*id.name.file).or_default().push(document);
+        }
+        let (mut verdicts, sightings) =
+            (std::mem::take(&mut self.verdicts), self.sightings.clone());
+        let arrivals = hearing.horizon.clone().at(now);
+        let mut docket = Docket {
+            disputed: disputed(&by_file, holdings),
+            settled: (holdings
+                .documents()
+                .map(|it| &it.id)
+                .filter(|it| holdings.is_accepted(it)))
+            .collect(),
+            standing: BTreeMap::new(),
+            by_file,
+            verdicts: &mut verdicts,
+            sightings: &sightings,
+            arrivals: &arrivals,
+            now,
+            may_judge: false,
+            may_relent: std::mem::replace(&mut self.horizon, hearing.horizon.clone())
+                != self.horizon,
+        };
+        docket.find_standing();
+        // A waiting copy's verdicts on its first files are never kept, but it must know that it has some.
+        let mut states =
+            self.go_through(&mut docket, hearing, hearing.may_judge || first.is_some());
+        let refused = self.refusals(&docket, hearing, first);
+        let is_open = |file: &&str| !docket.open(file).is_empty();
+        let awaits_verdicts = !hearing.is_complete
+            || self.whole.must_wait(&docket)
+            || !docket.may_judge && docket.by_file.keys().any(is_open);
+        let did_await = self.current.as_ref().is_none_or(|it| it.awaits_verdicts);
+        for state in &mut states {
+            (state.refused, state.awaits_verdicts) = (refused.clone(), did_await);
+        }
+        let last = states.last_mut().expect("there is always one");
+        last.awaits_verdicts = awaits_verdicts;
+        // None may go for the sake of one that a power cut could lose.
+        self.spent = self.find_spent(&docket, last);
+        self.spent.retain(|_| hearing.unkept.is_empty());
+        self.verdicts = verdicts;
+
+        let mut news = Vec::new();
+        for state in states {
+            if self.current.as_ref().is_none_or(|it| !is_same(it, &state)) {
+                news.push(self.current.insert(state.into()).clone());
+            }
+        }
+        news
+    }
+
+    /// Forgets what is no longer held, and notes what is new.
+    fn prepare(&mut self, all: &BTreeMap<&Id, &Document>, first: Option<&First>, hearing: Hearing) {
+        let is_mended = first.is_some() && first != self.first.as_ref();
+        if is_mended {
+            self.whole = Whole::default();
+        }
+        if is_mended || first.is_none() && !hearing.may_judge {
+            self.verdicts.clear();
+        }
+        self.first = first.cloned();
+        let accepted = first.iter().flat_map(|it| &it.accepted);
+        (self.verdicts).extend(accepted.map(|it| (it.clone(), Verdict::Accepted)));
+        let gone = self.verdicts.extract_if(.., |id, _| !all.contains_key(id));
+        self.past
+            .extend(gone.filter(|it| it.1 != Verdict::Accepted));
+        self.past.drain(..self.past.len().saturating_sub(MOST_PAST));
+
+        let is_current =
+            |id: &Id, it: &Sighting| all.get(id).is_some_and(|own| own.arrived == it.delivered);
+        self.sightings.retain(|id, it| is_current(id, it));
+        for (id, document) in all.iter().filter(|it| AGEING.contains(&&*it.0.name.file)) {
+            if !self.sightings.contains_key(id) {
+                let sighting = hearing
+                    .horizon
+                    .clock
+                    .sighting(document.arrived, hearing.now);
+                self.sightings.insert((*id).clone(), sighting);
+            }
+        }
+    }
+
+    fn go_through(
+        &mut self,
+        docket: &mut Docket,
+        hearing: Hearing,
+        may_judge: bool,
+    ) -> Vec<InForce> {
+        let (area, ties) = (self.area.clone(), self.ties.clone());
+        let reader = Reader {
+            area: &area,
+            ties: &ties,
+            arrivals: docket.arrivals,
+            misfit: None,
+        };
+        let (mut whole, mut states) = (std::mem::take(&mut self.whole), Vec::new());
+        let is_new_model = whole.follow(docket, reader);
+        docket.may_relent |= is_new_model;
+        self.switches.follow(docket);
+        if is_new_model {
+            self.read_rows(docket, &whole.set, hearing);
+            states.push(self.state(docket, reader, &whole.set));
+        }
+        docket.may_judge = may_judge;
+        let area_of = |it: &Whole| it.set.value.as_ref().ok().map(|it| it.area.clone());
+        let mut last = area_of(&whole);
+        whole.judge(docket, reader, &mut |whole, docket| {
+            docket.may_relent = true;
+            let Some(area) = area_of(whole) else { return };
+            let before = last.replace(area.clone());
+            // A list that the next one replaces at once leaves nothing behind.
+            if before.iter().any(|it| Arc::ptr_eq(it, &area)) {
+                return;
+            }
+            if before.is_none_or(|it| !Arc::ptr_eq(&it.devices, &area.devices)) {
+                self.read_rows(docket, &whole.set, hearing);
+            }
+            states.push(self.state(docket, reader, &whole.set));
+        });
+        self.forecasts.follow(docket);
+        self.forecasts.judge_late(docket, reader, &whole.set);
+        self.switches.judge(docket, &ties);
+        self.read_rows(docket, &whole.set, hearing);
+        states.push(self.state(docket, reader, &whole.set));
+        self.whole = whole;
+        states
+    }
+
+    fn read_rows(&mut self, docket: &mut Docket, set: &Snapshot<Inputs>, hearing: Hearing) {
+        let inputs = set.value.as_deref().ok();
+        self.meter.update(docket, inputs, hearing.is_metered);
+        if let Some(inputs) = inputs {
+            self.charges = self.charges.update(docket, inputs);
+        }
+    }
+
+    fn state(&mut self, docket: &Docket, reader: Reader, set: &Snapshot<Inputs>) -> InForce {
+        let inputs = set.value.as_deref().ok();
+        self.forecasts.follow(docket);
+        let forecasts = self.forecasts.issues(docket, inputs);
+        let whole = set.files.keys().filter(|it| *it != FORECAST);
+        let whole = whole.filter_map(|it| Some((&docket.highest(it)?.id, None)));
+        let used = whole.chain(forecasts.iter().map(|it| (&it.id, Some(it.periods()))));
+        let used = used.map(|(id, periods)| Used {
+            id: id.clone(),
+            periods,
+        });
+        let meter = self.meter.latest(docket, inputs);
+        let charge = self.charges.used().map(|it| it.sighting);
+        let sightings = [
+            (
+                FORECAST,
+                docket.highest(FORECAST).map(|it| docket.sighting(it)),
+            ),
+            (METER, meter.map(|it| docket.sighting(it))),
+            (
+                CHARGE,
+                charge.min_by_key(|it| self.horizon.clock.age(it, docket.now)),
+            ),
+        ];
+        let set = self
+            .lengthen(set, &forecasts, reader)
+            .unwrap_or_else(|| set.clone());
+        InForce {
+            files: set.files,
+            value: set.value,
+            refused: BTreeMap::new(),
+            used: used.collect(),
+            meter: meter.map_or_else(Default::default, |it| {
+                (revision(it), self.meter.rows[&it.id].clone())
+            }),
+            charges: self.charges.clone(),
+            switches: self.switches.rows(&self.ties),
+            sightings: (sightings.into_iter().filter_map(|it| Some((it.0, it.1?)))).collect(),
+            awaits_verdicts: false,
+            is_provisional: self.is_provisional(),
+            forecasts,
+        }
+    }
+
+    /// Rows past the end of the highest forecast matter only once the cycle has reached them.
+    fn lengthen(
+        &mut self,
+        set: &Snapshot<Inputs>,
+        issues: &[Issue],
+        reader: Reader,
+    ) -> Option<Snapshot<Inputs>> {
+        let last = self.lengthened.take();
+        let (inputs, (start, periods)) = (set.value.as_ref().ok()?, self.horizon.cycle?);
+        (issues.last()?.periods().end < start + grid::PERIOD * periods as i32).then_some(())?;
+        let ids = Vec::from_iter(issues.iter().map(|it| it.id.clone()));
+        let longer = match last.filter(|it| Arc::ptr_eq(&it.0, inputs) && it.1 == ids) {
+            Some(same) => same.2,
+            None => {
+                let mut files = set.files.clone();
+                let forecast = forecasts::lengthened(issues, &files[FORECAST])?;
+                files.insert(FORECAST.into(), forecast);
+                let value = documents::parse(&reader, &files, set.in_force()).ok()?;
+                Snapshot::of(files, Ok(value.into()))
+            }
+        };
+        self.lengthened = Some((inputs.clone(), ids, longer.clone()));
+        Some(longer)
+    }
+
+    /// Whether higher revisions make up for whatever it may have meant to say.
+    fn is_passed(&self, docket: &Docket, document: &Document) -> bool {
+        match &*document.id.name.file {
+            TIE_SWITCHES => self.switches.is_passed(document, &self.ties),
+            _ => docket.is_passed(document),
+        }
+    }
+
+    fn refusals(
+        &self,
+        docket: &Docket,
+        hearing: Hearing,
+        first: Option<&First>,
+    ) -> BTreeMap<String, String> {
+        let mut refused = hearing.strays.clone();
+        refused.extend(first.into_iter().flat_map(|it| it.doubts.clone()));
+        for (file, documents) in docket.by_file.iter().filter(|it| self.reads(it.0)) {
+            for document in documents {
+                let name = &document.id.name;
+                let cause = match docket.verdict(document) {
+                    _ if docket.disputed.contains(name) => format!(
+                        "{name} came with two different contents: deliver it again, with a higher revision"
+                    ),
+                    // Without a model, all the files are refused for the fault of one.
+                    Some(Verdict::Refused(cause))
+                        if self.whole.set.value.as_ref().err() != Some(cause) =>
+                    {
+                        explain(document, cause)
+                    }
+                    _ => continue,
+                };
+                if !self.is_passed(docket, document) {
+                    refused.insert((*file).into(), cause);
+                }
+            }
+        }
+        refused
+    }
+
+    fn find_spent(&self, docket: &Docket, state: &InForce) -> Vec<Id> {
+        let inputs = state.value.as_deref().ok();
+        let mut used = BTreeSet::from_iter(state.used.iter().map(|it| &it.id));
+        used.extend(
+            self.charges
+                .used()
+                .map(|it| &it.id)
+                .chain(self.switches.used()),
+        );
+        used.extend(self.meter.latest(docket, inputs).map(|it| &it.id));
+        let highest = docket.by_file.keys().filter_map(|it| docket.highest(it));
+        used.extend(highest.map(|it| &it.id));
+        // Until then it isn't known which readings are in the future, or which are a store's.
+        let knows_all = self.horizon.cycle.is_some() && inputs.is_some();
+        let mut spent = Vec::new();
+        for (file, documents) in &docket.by_file {
+            let may_judge = knows_all || !AGEING.contains(file);
+            let mut others = Vec::new();
+            for document in documents.iter().filter(|it| !used.contains(&it.id)) {
+                let is_spent = match docket.verdict(document) {
+                    Some(Verdict::Accepted) => may_judge,
+                    Some(Verdict::Replaced) => true,
+                    _ => may_judge && self.is_passed(docket, document),
+                };
+                if is_spent { &mut spent } else { &mut others }.push(document.id.clone());
+            }
+            let most = if may_judge {
+                MOST_REFUSED
+            } else {
+                MOST_WAITING
+            };
+            spent.extend(others.drain(..others.len().saturating_sub(most)));
+        }
+        let unread = docket
+            .by_file
+            .iter()
+            .filter(|it| inputs.is_some() && !self.reads(it.0));
+        let mut unread = Vec::from_iter(unread.map(|it| it.1));
+        unread.sort_by_key(|all| std::cmp::Reverse(all.iter().map(|it| it.arrived).max()));
+        let old = unread.into_iter().skip(MOST_UNREAD).flatten();
+        spent.extend(old.map(|it| it.id.clone()));
+        spent
+    }
+
+    /// Whether that is the name of an input.
+    fn reads(&self, file: &str) -> bool {
+        FIXED_NAMES.contains(&file) || self.whole.set.files.contains_key(file)
+    }
+
+    /// Whether its verdicts rest on first files that have yet to be kept.
+    pub fn is_provisional(&self) -> bool {
+        self.first.is_some()
+    }
+
+    pub fn has_model(&self) -> bool {
+        self.whole.set.value.is_ok()
+    }
+
+    /// This process's own.
+    pub fn verdict(&self, id: &Id) -> Option<&Verdict> {
+        let past = || self.past.iter().rfind(|it| it.0 == *id).map(|it| &it.1);
+        self.verdicts.get(id).or_else(past)
+    }
+
+    /// Whether it is refused, and no higher revision makes up for that.
+    pub fn refuses(&self, id: &Id) -> bool {
+        matches!(self.verdicts.get(id), Some(Verdict::Refused(_)))
+            && (self.current.iter()).any(|it| it.refused.contains_key(&id.name.file))
+    }
+
+    pub fn accepted(&self) -> impl Iterator<Item = &Id> {
+        let accepted = self.verdicts.iter().filter(|it| *it.1 == Verdict::Accepted);
+        accepted.map(|it| it.0)
+    }
+
+    /// Those that no longer count.
+    pub fn spent(&self) -> &[Id] {
+        &self.spent
+    }
+
+    /// The rows of each accepted meter document that is still held.
+    pub fn meter_rows(&self) -> &BTreeMap<Id, Arc<MeterRows>> {
+        &self.meter.rows
+    }
+
+    /// Whether it looks newer than a higher revision that came before it, and that spoils a part of it.
+    pub fn has_fallen(&self, id: &Id, holdings: &Holdings) -> bool {
+        if id.name.file == CHARGE {
+            return self.charges.is_overruled(id);
+        }
+        let highest = (self.current.iter()).find_map(|it| holdings.get(&it.forecasts.last()?.id));
+        (holdings.get(id).zip(highest)).is_some_and(|it| self.forecasts.has_fallen(it.0, it.1))
+    }
+
+    /// A sender can be told of a moved reference, which a document in the folder must be let in to show.
+    pub fn admit_sent(&self, before: &Self) -> Result<(), String> {
+        match (&self.whole.set.value, &before.whole.set.value) {
+            (Ok(new), Ok(old)) if !self.horizon.has_moved_reference => {
+                succession::admit_outer_references(&self.ties, &self.horizon.points, new, old)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Each copy of an upgraded pair has its own last readings, which is no dispute.
+fn disputed<'a>(
+    by_file: &BTreeMap<&str, Vec<&'a Document>>,
+    holdings: &Holdings,
+) -> BTreeSet<&'a Name> {
+    let suspects = by_file.values().flat_map(|all| {
+        let open = all.iter().filter(|it| !holdings.is_accepted(&it.id));
+        open.chain(all.last()).map(|it| &it.id.name)
+    });
+    let is_own_reading = |it: &Name| {
+        [METER, CHARGE].contains(&&*it.file) && it.revision <= Revision::FIRST.amended()
+    };
+    (suspects.filter(|it| !is_own_reading(it) && holdings.is_disputed(it))).collect()
+}
+
+fn explain(document: &Document, cause: &str) -> String {
+    let name = &document.id.name;
+    match name.revision {
+        // That is how an upgrade marks a file that was in force, and that the folder lacks.
+        _ if document.bytes.is_empty() && name.revision == Revision::FIRST.amended() => format!(
+            "{}: it went missing before the upgrade. Deliver it, or only its header",
+            name.file
+        ),
+        Revision::FIRST => cause.into(),
+        _ => format!("{cause} (in {name})"),
+    }
+}
+
+fn is_same(one: &InForce, other: &InForce) -> bool {
+    let came = |it: &InForce| Vec::from_iter(it.sightings.values().map(|it| it.delivered));
+    let is_same_value = match (&one.value, &other.value) {
+        (Ok(one), Ok(other)) => Arc::ptr_eq(one, other),
+        (one, other) => one.as_ref().err() == other.as_ref().err(),
+    };
+    is_same_value
+        && Arc::ptr_eq(&one.charges, &other.charges)
+        && (&one.files, &one.used, &one.refused) == (&other.files, &other.used, &other.refused)
+        && (&one.meter, &one.switches) == (&other.meter, &other.switches)
+        && one.is_provisional == other.is_provisional
+        && (came(one), one.awaits_verdicts) == (came(other), other.awaits_verdicts)
+}

@@ -1,0 +1,125 @@
+//! `ties.csv`. For each tie the highest revision with such a row stands.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use agent::Tie;
+use documents::{Document, Id, Revision};
+use grid::table::{Cell, Table};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::docket::{Docket, Verdict, revision};
+use super::{TIE_SWITCHES, check_spare, keyed, table};
+
+const COLUMNS: [&str; 3] = ["time", "tie", "feeder"];
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Switch {
+    pub tie: String,
+    pub at: Timestamp,
+    pub feeder: String,
+    /// Whether it may have been reported long ago, and is only repeated for a registry that has lost it.
+    pub is_receipt: bool,
+}
+
+pub fn parse(bytes: &[u8], is_tie: impl Fn(&str) -> bool) -> grid::Result<Vec<Switch>> {
+    let rows = keyed((TIE_SWITCHES, bytes), &COLUMNS, |row| {
+        if !is_tie(row.text("tie")) {
+            return Err(row.bad_cell("tie", "which is not in this area's config file"));
+        }
+        let switch = Switch {
+            tie: row.text("tie").into(),
+            at: row.time("time")?,
+            feeder: row.text("feeder").into(),
+            is_receipt: false,
+        };
+        Ok((switch.tie.clone(), switch))
+    });
+    Ok(rows?.into_values().collect())
+}
+
+pub fn write<'a>(switches: impl IntoIterator<Item = &'a Switch>) -> Vec<u8> {
+    let row = |it: &'a Switch| {
+        [
+            Cell::Time(it.at),
+            Cell::Text(&it.tie),
+            Cell::Text(&it.feeder),
+        ]
+    };
+    table(&COLUMNS, switches.into_iter().map(row))
+}
+
+/// Of the first document that has it. Revision 0 may be a copy of any age.
+pub fn first_arrival(all: &documents::Holdings, switch: &Switch) -> Option<std::time::SystemTime> {
+    let is_it =
+        |it: &Switch| (&it.tie, it.at, &it.feeder) == (&switch.tie, switch.at, &switch.feeder);
+    let has_it =
+        |it: &&Document| parse(&it.bytes, |_| true).is_ok_and(|rows| rows.iter().any(is_it));
+    let numbered = all
+        .of(TIE_SWITCHES)
+        .filter(|it| revision(it) > Revision::FIRST);
+    numbered.filter(has_it).map(|it| it.arrived).min()
+}
+
+fn is_among(ties: &[Tie], id: &str) -> bool {
+    ties.iter().any(|it| it.tie == id)
+}
+
+/// The accepted documents.
+#[derive(Clone, Default)]
+pub struct Switches(BTreeMap<Id, Arc<[Switch]>>);
+
+impl Switches {
+    pub fn follow(&mut self, docket: &Docket) {
+        let mut known = std::mem::take(&mut self.0);
+        for document in docket.accepted(TIE_SWITCHES) {
+            // It may name a tie that has since left the config file.
+            let read = || parse(&document.bytes, |_| true).unwrap_or_default().into();
+            let rows = known.remove(&document.id).unwrap_or_else(read);
+            self.0.insert(document.id.clone(), rows);
+        }
+    }
+
+    pub fn judge(&mut self, docket: &mut Docket, ties: &[Tie]) {
+        for document in docket.unjudged(TIE_SWITCHES) {
+            let rows = check_spare(document, &COLUMNS)
+                .and_then(|()| parse(&document.bytes, |id| is_among(ties, id)));
+            let rows = rows.map_err(|it| it.to_string());
+            let rows = rows.and_then(|it| docket.arrivals.admit_switches(&it).map(|()| it));
+            let verdict = match rows {
+                Err(cause) => Verdict::Refused(cause),
+                Ok(_) if self.is_passed(document, ties) => Verdict::Replaced,
+                Ok(rows) => {
+                    self.0.insert(document.id.clone(), rows.into());
+                    Verdict::Accepted
+                }
+            };
+            docket.rule(document, verdict);
+        }
+    }
+
+    /// Whether higher revisions have a row for each tie that it names. An invalid one may have had news
+    /// of those, which a file about another tie doesn't make up for.
+    pub fn is_passed(&self, document: &Document, ties: &[Tie]) -> bool {
+        let higher = || (self.0.iter()).filter(|it| it.0.name.revision > revision(document));
+        let table = Table::parse(TIE_SWITCHES, &document.bytes, &["tie"]);
+        let named = table.iter().flat_map(Table::rows).map(|it| it.text("tie"));
+        let mut named = named.filter(|id| is_among(ties, id));
+        higher().next().is_some()
+            && named.all(|id| higher().any(|(_, rows)| rows.iter().any(|it| it.tie == id)))
+    }
+
+    pub fn rows(&self, ties: &[Tie]) -> Vec<(Revision, Switch)> {
+        let all =
+            (self.0.iter()).flat_map(|(id, rows)| rows.iter().map(|it| (id.name.revision, it)));
+        let known = all.filter(|it| is_among(ties, &it.1.tie));
+        known.map(|it| (it.0, it.1.clone())).collect()
+    }
+
+    /// Those of which a row stands, and the highest.
+    pub fn used(&self) -> impl Iterator<Item = &Id> {
+        let rows = (self.0.iter()).flat_map(|(id, rows)| rows.iter().map(move |it| (&it.tie, id)));
+        (BTreeMap::from_iter(rows).into_values()).chain(self.0.keys().next_back())
+    }
+}

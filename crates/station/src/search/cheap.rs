@@ -1,0 +1,90 @@
+//! Puts the cheapest outputs in the place of those that have shown a schedule to be feasible.
+
+use dispatcher::{NO_PAUSE, Pause, Request};
+use grid::{Complex, Day};
+
+use super::first::{First, Grade};
+use crate::record::Schedule;
+
+/// The outputs of the periods after the first.
+pub type Later = Vec<Vec<Complex>>;
+
+/// A larger area's result waits only for its first period to be made cheap. The whole day takes up to
+/// twenty times as long as its verification.
+const MOST_BUSES_AT_ONCE: usize = 100;
+
+#[derive(Clone, Copy)]
+pub struct Cheap<'a> {
+    pub schedule: &'a Schedule,
+    /// As [`Request::is_brief`].
+    pub is_brief: bool,
+    pub pause: Pause<'a>,
+}
+
+impl<'a> Cheap<'a> {
+    pub fn for_result(day: &Day, schedule: &'a Schedule) -> Self {
+        Self {
+            schedule,
+            is_brief: day.network.buses.len() > MOST_BUSES_AT_ONCE,
+            pause: NO_PAUSE,
+        }
+    }
+
+    fn seek(
+        &self,
+        day: &Day,
+        periods: usize,
+        known: &[Vec<Complex>],
+        given: Option<&[Complex]>,
+    ) -> Option<Later> {
+        let setpoints = self
+            .schedule
+            .setpoints
+            .iter()
+            .take(periods.min(known.len()));
+        let exchanges = Vec::from_iter(setpoints.map(|it| [it[0], it[1]]));
+        let request = Request {
+            is_brief: self.is_brief,
+            pause: self.pause,
+            ..Request::new(day, &exchanges, self.schedule.evidence.as_ref())
+        };
+        request.cheapest(known, given).filter(|it| !it.is_empty())
+    }
+
+    /// For as many periods as are `known`. `None` if the first period has nothing cheaper.
+    pub fn day(&self, day: &Day, known: &[Vec<Complex>]) -> Option<(First, Later)> {
+        split(day, self.seek(day, day.periods, known, None)?, known)
+    }
+
+    /// For the first period alone, with a rough idea of what the others need.
+    pub fn first(&self, day: &Day, known: &[Complex]) -> Option<First> {
+        let later = dispatcher::sketch(
+            day,
+            self.schedule.evidence.as_ref()?,
+            &self.schedule.setpoints,
+        );
+        let known = [vec![known.to_vec()], later].concat();
+        Some(split(day, self.seek(day, 1, &known, None)?, &known)?.0)
+    }
+
+    /// From where the `first` outputs leave the stores. `None` if those don't last for all periods that are `known`.
+    pub fn after(&self, day: &Day, first: &First, known: &[Vec<Complex>]) -> Option<Later> {
+        let mut all = self.seek(day, day.periods, known, Some(&first.dispatch.middle))?;
+        Some(all.split_off(1))
+    }
+}
+
+/// The cheapest outputs that make the same exchange as `held`, for a period with no schedule after it.
+pub fn held(day: &Day, held: &First, exchange: [f64; 2]) -> Option<First> {
+    let known = [held.dispatch.middle.clone()];
+    let found = Request::new(day, &[exchange], None).cheapest(&known, None)?;
+    Some(split(day, found, &known)?.0)
+}
+
+fn split(day: &Day, mut found: Later, known: &[Vec<Complex>]) -> Option<(First, Later)> {
+    let first = Some(found.remove(0)).filter(|it| *it != known[0])?;
+    Some((
+        First::judged(day, first.into(), Grade::Scheduled).ok()?,
+        found,
+    ))
+}

@@ -1,0 +1,236 @@
+//! Checking a schedule against the input as it is now.
+
+use std::slice;
+use std::sync::Weak;
+
+use agent::Rejection;
+use certificate::{ALLOWED_MISS, Evidence, Failure};
+use dispatcher::NO_PAUSE;
+use grid::{Complex, Day};
+use ledger::Verdict;
+
+use super::cheap::{Cheap, Later};
+use super::first::{First, Grade, Unheld, pinned};
+use super::{Decision, Found, RESTATED, Rest, SAFEST_STAND, Search, breach_on_plan, split};
+use crate::record::{Duty, Orders, gain};
+
+/// Orders, with the outputs that their verification found, unless those need another search.
+pub type Checked = (Orders, Option<Decision>);
+type Outcome = (Option<Checked>, Option<Rejection>);
+
+/// Judges `orders` that would be followed if they passed. A schedule that fails leaves some too.
+pub fn verify(rest: &Rest, orders: Orders) -> Outcome {
+    match rest.restated() {
+        None => verify_on(rest, orders),
+        Some(changed) => verify_either_way(rest, &changed, orders),
+    }
+}
+
+/// Nothing says whether devices have really `changed`, or were only restated. A result must hold for both.
+fn verify_either_way(rest: &Rest, changed: &Rest, orders: Orders) -> Outcome {
+    let unknown = (None, Some(Rejection::unverifiable(RESTATED)));
+    match verify_on(changed, orders.clone()) {
+        (_, None) if verify_on(rest, orders.clone()).1.is_some() => unknown,
+        (checked, None) => {
+            let search = Search {
+                orders: orders.clone().into(),
+                rest: rest.clone(),
+                is_whole: true,
+                standing: None,
+                must_stay: false,
+                inherited: None,
+                rough: None,
+                wanted: Weak::new(),
+            };
+            let decision = search.run(NO_PAUSE, |_| ());
+            let is_safe = decision.shortfall.iter().all(|it| it.period > orders.start);
+            let unused = checked.and_then(|it| it.1?.first);
+            let is_carried = |(given, unused)| carries_on(rest, changed, &orders, given, unused);
+            match is_safe
+                && decision.output.schedule_id.is_some()
+                && (decision.first.as_ref().zip(unused.as_ref())).is_some_and(is_carried)
+            {
+                true => (Some((orders, Some(decision))), None),
+                false => unknown,
+            }
+        }
+        (Some(_), Some(_)) => match verify_on(rest, orders) {
+            (Some((orders, _)), failed @ Some(_)) => (Some((orders, None)), failed),
+            _ => unknown,
+        },
+        unverifiable => unverifiable,
+    }
+}
+
+/// Whether the later periods can be carried with the `changed` figures, from where the `given` outputs leave
+/// the stores. Those are for the old figures. The `unused` ones make the first setpoint with the new.
+fn carries_on(rest: &Rest, changed: &Rest, orders: &Orders, given: &First, unused: &First) -> bool {
+    let schedule = orders.schedule.as_ref().expect("it was delivered");
+    let Some(evidence) = &schedule.evidence else {
+        return true;
+    };
+    let gains = |on: &Rest, first: &First| gain::of_outputs(&on.case.day, &first.dispatch.middle);
+    let assumed = gains(changed, unused);
+    let known = dispatcher::verify(&changed.day(None), evidence, &schedule.setpoints);
+    // What a charger gains depends on its figures too.
+    [rest, changed].into_iter().all(|truth| {
+        let real = gains(truth, given);
+        let mut day = Day::clone(&changed.day(Some(&real)));
+        let base = day.network.base_mva;
+        // A proof is followed from its first period, so that is made to end where the stores really will.
+        for store in &mut day.stores {
+            let id = &day.devices[store.device].id;
+            let [real, assumed] = [&real, &assumed].map(|it| it.get(id).map_or(0.0, |it| it.mwh));
+            store.energy += (real - assumed) / base;
+        }
+        let day = pinned(&day, &unused.dispatch.middle);
+        (known.iter()).any(|it| {
+            Cheap::for_result(&day, schedule)
+                .after(&day, unused, it)
+                .is_some()
+        }) || dispatcher::verify(&day, evidence, &schedule.setpoints).is_ok()
+    })
+}
+
+fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
+    let (case, day) = (&rest.case, rest.day(None));
+    let schedule = orders.schedule.as_mut().expect("it was delivered");
+    let (evidence, setpoints) = (&schedule.evidence, &schedule.setpoints);
+    let unverifiable = |why: &dyn ToString| (None, Some(Rejection::unverifiable(why.to_string())));
+    if evidence.is_some()
+        && let Err(short) = case.area.forecast.rows(orders.start, setpoints.len())
+    {
+        return unverifiable(&short);
+    }
+
+    let exchange = [setpoints[0][0], setpoints[0][1]];
+    let failed = |failure: &Failure| {
+        let (time, shortfall) = (day.time(failure.period), failure.shortfall_mw);
+        let mut detail = match shortfall > 0.0 {
+            true => format!("{failure} (from {time}, {shortfall:.3} MW short)"),
+            false => format!("{failure} (from {time})"),
+        };
+        if !case.idle.is_empty() {
+            detail += ", with a battery idle since its charge is unknown";
+        }
+        Rejection::new(Verdict::Failed, detail)
+    };
+    let (first, later) = match evidence {
+        None => (First::hold(&day, exchange, None), Vec::new()),
+        Some(evidence) => {
+            let carried = dispatcher::verify_while(&day, evidence, setpoints);
+            let (known, cheap) = (carried.outputs.clone(), Cheap::for_result(&day, schedule));
+            let (blend, found) = split(carried);
+            match (blend, found.failure) {
+                (_, None) if let Some((first, later)) = cheapest(rest, &day, cheap, &known) => {
+                    (Ok(first), later)
+                }
+                (Some(blend), None) => {
+                    let first = First::of_blend(&day, blend.clone(), exchange).map_err(|failure| {
+                        match First::hold(&day, exchange, Some(blend)) {
+                            // These leave the stores elsewhere than the later periods need them.
+                            Ok(held) => Unheld {
+                                failure: failure.into(),
+                                safest: Some(held.unscheduled()),
+                            },
+                            Err(unheld) => unheld,
+                        }
+                    });
+                    let first = first.and_then(|it| in_time(rest, evidence, setpoints, it));
+                    let later = first
+                        .as_ref()
+                        .ok()
+                        .and_then(|it| cheap.after(&day, it, &known));
+                    (first, later.unwrap_or(found.later))
+                }
+                (_, Some(failure)) if evidence.is_intact() => {
+                    let rejection = failed(&failure);
+                    schedule.duty = Duty::Watch;
+                    let found = Found::failed(None, Some(failure));
+                    let needs_none = breach_on_plan(&day).is_none();
+                    let decision = needs_none.then(|| Decision::new(&orders, case.clone(), found));
+                    return (Some((orders, decision)), Some(rejection));
+                }
+                _ => return unverifiable(&"its private files are damaged"),
+            }
+        }
+    };
+
+    let is_rough = !later.is_empty() && Cheap::for_result(&day, schedule).is_brief;
+    let (found, rejection) = match first {
+        Ok(first) => {
+            let found = Found {
+                first: Some(first.with_plain(&day, false)),
+                later,
+                failure: None,
+            };
+            (found, None)
+        }
+        Err(Unheld {
+            mut failure,
+            safest,
+        }) => {
+            let mut rejection = failed(&failure);
+            let safe = safest.as_ref().filter(|it| it.grade == Grade::Safest);
+            let nearest = safe.filter(|_| evidence.is_none());
+            rejection.verification.nearest_safe = nearest.map(|it| [it.made.re, it.made.im]);
+            // If they make the exchange with room for the errors, only later periods fall short.
+            let is_made = safe.is_some_and(|it| it.miss(exchange) <= ALLOWED_MISS);
+            failure.limit.extend(safest.as_ref().map(|_| SAFEST_STAND));
+            let first = safest.map(|it| it.with_plain(&day, false));
+            (schedule.duty, schedule.evidence) = (Duty::Approach, None);
+            schedule.index.clear();
+            (
+                Found::failed(first, (!is_made).then_some(*failure)),
+                Some(rejection),
+            )
+        }
+    };
+    let rough = (found.first.as_ref()).filter(|_| is_rough && rejection.is_none());
+    let decision = Decision {
+        rough: rough.map(|it| {
+            [slice::from_ref(&it.dispatch.middle), &found.later]
+                .concat()
+                .into()
+        }),
+        ..Decision::new(&orders, case.clone(), found)
+    };
+    (Some((orders, Some(decision))), rejection)
+}
+
+/// The cheapest outputs for the whole day, if they carry it [in the time that is left](in_time) too.
+fn cheapest(
+    rest: &Rest,
+    day: &Day,
+    cheap: Cheap,
+    known: &[Vec<Complex>],
+) -> Option<(First, Later)> {
+    let (first, later) = cheap.day(day, known)?;
+    if rest.passed.is_none() || day.stores.is_empty() {
+        return Some((first, later));
+    }
+    let gains = gain::of_outputs(&rest.case.day, &first.dispatch.middle);
+    let later = cheap.after(&rest.day(Some(&gains)), &first, known)?;
+    Some((first, later))
+}
+
+/// In a period that has begun, `first` moves the stores only for the time that is left. The later
+/// periods must still be carried.
+fn in_time(
+    rest: &Rest,
+    evidence: &Evidence,
+    setpoints: &[Vec<f64>],
+    first: First,
+) -> Result<First, Unheld> {
+    if rest.passed.is_none() {
+        return Ok(first);
+    }
+    let gains = gain::of_outputs(&rest.case.day, &first.dispatch.middle);
+    match dispatcher::verify(&rest.day(Some(&gains)), evidence, setpoints) {
+        Ok(_) => Ok(first),
+        Err(failure) => Err(Unheld {
+            failure: failure.into(),
+            safest: Some(first.unscheduled()),
+        }),
+    }
+}

@@ -1,0 +1,309 @@
+//! Holds the newest meter reading against the exchange that the forecast, and the outputs that then stood, would make.
+//!
+//! Every pass rests on the forecast, and only the meter can show that to be far out. A reading can't say
+//! where in the network the difference lies, so it raises an alarm and changes no outputs.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use agent::Setting;
+use grid::{Area, Complex, Conditions, Day, Kind, PERIOD};
+use jiff::{SignedDuration, Timestamp};
+
+use super::State;
+use crate::inputs::Reading;
+use crate::outputs::Output;
+use crate::record::period_at;
+
+/// A reading may be off by this many times what the stated errors can do.
+const FAR: f64 = 3.0;
+/// And by this share of all that loads and plants carry, or of itself, and this much in MVA. That
+/// is for the meter's own error, and for a moment that is unlike its period's mean.
+const SLACK_SHARE: f64 = 0.05;
+const SLACK_MVA: f64 = 0.02;
+/// An alarm ends at this share of all that, so that readings near the edge don't raise one after another.
+const CLEARED: f64 = 0.7;
+/// Each new text is a write to the registry, and readings may come every second.
+const REWORDED_AFTER: Duration = Duration::from_mins(5);
+/// Devices take time to follow, and clocks differ, so a reading may show whatever stood this near it.
+const NEAR: SignedDuration = SignedDuration::from_secs(45);
+/// A reading that is dated within this of a period's end may be that whole period's mean.
+const MEAN_IS_LATE_BY: SignedDuration = SignedDuration::from_mins(1);
+/// An older reading is no longer judged.
+const KEPT_FOR: SignedDuration = SignedDuration::from_mins(45);
+const MOST_SPELLS: usize = 64;
+
+#[derive(Default)]
+pub struct Contradiction {
+    /// Oldest first.
+    spells: VecDeque<Spell>,
+    /// The basis at the last look.
+    basis: u64,
+    /// With the time of its text.
+    alarm: Option<(String, Duration)>,
+}
+
+/// A time within one period, in which the switching and the outputs stayed the same.
+struct Spell {
+    from: Timestamp,
+    conditions: Conditions,
+    output: Option<Arc<Output>>,
+    /// By the newest forecast that had its period.
+    expected: Option<Expected>,
+    /// The files that were last looked at for that.
+    area: Weak<Area>,
+}
+
+/// In MVA.
+#[derive(Clone, Copy)]
+struct Expected {
+    /// The least and the most of P, and of Q.
+    ranges: [[f64; 2]; 2],
+    drift: f64,
+    gross: f64,
+}
+
+impl Expected {
+    /// `None` if the area states no error, or has no power flow.
+    fn of(day: &Day, output: Option<&Output>) -> Option<Self> {
+        (day.forecast_error != Default::default()).then_some(())?;
+        let (figures, base) = (day.period(0), day.network.base_mva);
+        let ways = ways_to_follow(day, &figures, output);
+        let cases = ways
+            .iter()
+            .flat_map(|it| day.band.map(|voltage| (&it[..], voltage)));
+        let gross = figures
+            .fixed
+            .iter()
+            .chain(&figures.plan)
+            .map(|it| it.norm() * base)
+            .sum();
+        let drift = drift_mva(day);
+        let own = |flow: Option<((Complex, _), _)>| {
+            let made = flow?.0.0 * base;
+            let ranges = [[made.re; 2], [made.im; 2]];
+            Some(Self {
+                ranges,
+                drift,
+                gross,
+            })
+        };
+        Self::join(
+            day.solve_each(&figures, &Vec::from_iter(cases))
+                .into_iter()
+                .map(own),
+        )
+    }
+
+    /// `None` if any is.
+    fn join(all: impl Iterator<Item = Option<Self>>) -> Option<Self> {
+        let both = |a: Self, b: Self| Self {
+            ranges: [0, 1].map(|it| {
+                [
+                    a.ranges[it][0].min(b.ranges[it][0]),
+                    a.ranges[it][1].max(b.ranges[it][1]),
+                ]
+            }),
+            drift: a.drift.max(b.drift),
+            gross: a.gross.max(b.gross),
+        };
+        all.reduce(|a, b| Some(both(a?, b?)))?
+    }
+
+    /// If a reading is off by more than this `share` of what it may be.
+    fn alarm(&self, (time, [p, q]): Reading, share: f64) -> Option<String> {
+        let [[p_min, p_max], [q_min, q_max]] = self.ranges;
+        let (read, near) = (
+            Complex::new(p, q),
+            Complex::new(p.clamp(p_min, p_max), q.clamp(q_min, q_max)),
+        );
+        // A few watts of losses would show as -0.000.
+        let shown = |it: f64| (it * 1e3).round() / 1e3 + 0.0;
+        let slack = SLACK_MVA + SLACK_SHARE * self.gross.max(read.norm());
+        ((read - near).norm() > share * (FAR * self.drift + slack)).then(|| {
+            format!(
+                "the meter contradicts the forecast: it read {p:.3} MW and {q:.3} Mvar at {time}, where the forecast and the \
+                 outputs make {:.3} MW and {:.3} Mvar, and the stated errors allow {:.3} MVA more or less",
+                shown(near.re), shown(near.im), self.drift
+            )
+        })
+    }
+}
+
+/// What the devices may be giving, per unit. With no outputs, batteries idle or keep to their plans.
+fn ways_to_follow(day: &Day, figures: &grid::Period, output: Option<&Output>) -> Vec<Vec<Complex>> {
+    let Some(output) = output else {
+        let pairs = figures.plan.iter().zip(day.devices.iter());
+        let idle = pairs.map(|(&plan, it)| {
+            Complex::new(
+                if it.kind == Kind::Battery {
+                    0.0
+                } else {
+                    plan.re
+                },
+                plan.im,
+            )
+        });
+        return vec![idle.collect(), figures.plan.clone()];
+    };
+    let ends = output.ends.iter().flatten();
+    let ends = ends.map(|it| Vec::from_iter(it.iter().map(|&[p, q]| Complex::new(p, q))));
+    let given = |row: Vec<Complex>| {
+        let told = HashMap::<_, _>::from_iter(output.devices.iter().zip(row));
+        let own = |(index, device): (usize, &grid::Flexible)| {
+            let asked =
+                (told.get(&device.id)).map_or(figures.plan[index], |it| it / day.network.base_mva);
+            // A plant's is a cap.
+            Complex::new(asked.re.min(figures.p_max[index]), asked.im)
+        };
+        day.devices.iter().enumerate().map(own).collect()
+    };
+    ends.chain([output.outputs[0].clone()]).map(given).collect()
+}
+
+impl Spell {
+    fn is_like(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|it| {
+            let output = it
+                .output
+                .as_ref()
+                .map(|it| (&it.devices, &it.outputs[0], &it.ends));
+            (
+                it.conditions.start,
+                &it.conditions.branches,
+                &it.conditions.out_of_service,
+                output,
+            )
+        });
+        own == others
+    }
+
+    /// The `model` is the `newest` with this period's row.
+    fn expected(
+        &mut self,
+        newest: &Arc<Area>,
+        model: impl FnOnce() -> Option<Arc<Area>>,
+    ) -> Option<Expected> {
+        if !Weak::ptr_eq(
+            &std::mem::replace(&mut self.area, Arc::downgrade(newest)),
+            &self.area,
+        ) && let Some(area) = model()
+        {
+            // A day of one period would plan the batteries' end charge at once.
+            let with = |periods| {
+                area.day(&Conditions {
+                    periods,
+                    ..self.conditions.clone()
+                })
+            };
+            if let Ok(day) = with(self.conditions.periods).or_else(|_| with(1)) {
+                self.expected = Expected::of(&day, self.output.as_deref());
+            }
+        }
+        self.expected
+    }
+}
+
+/// How far the stated errors can move the exchange in the day's first period, losses aside.
+pub fn drift_mva(day: &Day) -> f64 {
+    let first = day.period(0);
+    day.network.base_mva
+        * first
+            .uncertainty
+            .iter()
+            .chain(&first.shortfall)
+            .sum::<f64>()
+}
+
+impl State {
+    /// A trial's readings and forecasts are not of one world, so only a live area looks.
+    pub(super) fn look_for_contradiction(&mut self, is_tick: bool) {
+        if self.is_waiting() || self.heard.iter().any(|it| !it.is_live) {
+            self.contradiction = Contradiction::default();
+        } else if self.is_ready() && (is_tick || self.contradiction.basis != self.basis) {
+            let (mut own, now) = (std::mem::take(&mut self.contradiction), self.now.steady);
+            self.note_spell(&mut own.spells);
+            let share = if own.alarm.is_some() { CLEARED } else { 1.0 };
+            let text = (self.expect_reading(&mut own.spells))
+                .and_then(|(it, reading)| it.alarm(reading, share));
+            let standing = own.alarm.take().filter(|it| now < it.1 + REWORDED_AFTER);
+            own.alarm = text.map(|text| standing.unwrap_or((text, now)));
+            own.basis = self.basis;
+            self.contradiction = own;
+        }
+    }
+
+    pub(super) fn remark_on_meter(&self) -> Option<String> {
+        Some(self.contradiction.alarm.as_ref()?.0.clone())
+    }
+
+    fn note_spell(&self, spells: &mut VecDeque<Spell>) -> Option<()> {
+        let (heard, now) = (self.heard.as_ref()?, self.time());
+        let start = period_at(now, heard.start);
+        let course = self
+            .steering
+            .current()
+            .iter()
+            .find(|it| it.orders.start == start);
+        let output = course.map_or(Some(None), |it| {
+            Some(Some(it.decision.as_ref()?.output.clone()))
+        })?;
+        let setting = Setting {
+            start,
+            ..heard.clone()
+        };
+        let spell = Spell {
+            // Nothing says what stood before a start that found outputs.
+            from: if spells.is_empty() && self.steering.found.is_empty() {
+                start
+            } else {
+                now
+            },
+            conditions: self
+                .network(self.revision.value.as_ref().ok()?, &setting)
+                .ok()?,
+            output: output
+                .filter(|it| !it.outputs.is_empty())
+                .map(|it| it.first_alone().into()),
+            expected: None,
+            area: Weak::new(),
+        };
+        // The clock may have been set back.
+        spells.retain(|it| it.from <= now && now < it.conditions.start + KEPT_FOR);
+        match spells.back() {
+            Some(last) if last.is_like(&spell) => {}
+            _ => spells.push_back(spell),
+        }
+        spells.drain(..spells.len().saturating_sub(MOST_SPELLS));
+        Some(())
+    }
+
+    fn expect_reading(&self, spells: &mut VecDeque<Spell>) -> Option<(Expected, Reading)> {
+        let inputs = self.revision.value.as_deref().ok()?;
+        let arrivals = self.horizon.clone().at(self.now);
+        let reading @ (time, _) =
+            (arrivals.reading(&self.meter_rows(), Some(inputs), self.heard.as_ref()?.start))
+                .ok()?;
+        let last = spells.iter().rposition(|it| it.from <= time)?;
+        // The next period's spell is noted a moment after its start.
+        (time < spells[last].conditions.start + PERIOD + NEAR).then_some(())?;
+        let standing_at = |at| spells.iter().rposition(|it| it.from <= at);
+        let edge = period_at(time, self.heard.as_ref()?.start);
+        let first = match time <= edge + MEAN_IS_LATE_BY {
+            true => standing_at(edge - PERIOD + NEAR)?,
+            false => standing_at(time - NEAR).unwrap_or(0),
+        };
+        let near = spells
+            .iter_mut()
+            .skip(first)
+            .take_while(|it| it.from <= time + NEAR);
+        let expected = near.map(|spell| {
+            let start = spell.conditions.start;
+            spell.expected(&inputs.area, || {
+                Some(self.record.recall.model(inputs, start, |_| true).ok()?.area)
+            })
+        });
+        Some((Expected::join(expected)?, reading))
+    }
+}
