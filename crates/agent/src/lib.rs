@@ -24,7 +24,7 @@ use tokio::sync::{Mutex, watch};
 
 pub use confine::Confine;
 pub use enrolment::{Tie, first_fallback, limits, sections, terms};
-pub use meter_log::{MeterLog, MeterRows, Outlet};
+pub use meter_log::{MeterLog, MeterRows, RegistryProgress};
 pub use site::next_gate;
 pub use site::{
     Files, Input, Pass, Progress, Proof, Rejection, Saved, Setting, Site, Study, Unheeded,
@@ -92,7 +92,7 @@ async fn run_session<S: Site>(
     let view = persist(|| client.view(area)).await?;
     site.hear_inputs(&view.inputs);
     if let Some(log) = site.meter_log() {
-        log.resume(Outlet::of(&view));
+        log.resume(RegistryProgress::of(&view));
     }
     let agent = Agent {
         area,

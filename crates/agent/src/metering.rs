@@ -9,7 +9,7 @@ use protocol::{Client, Error};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::meter_log::BATCH;
-use super::{Agent, MeterLog, Outlet, Setting, Site, persist, survive};
+use super::{Agent, MeterLog, RegistryProgress, Setting, Site, persist, survive};
 
 /// The pause after a call for a backlog. Only failures make it grow, as far as the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_mins(3)];
@@ -102,7 +102,7 @@ impl<S: Site> Agent<'_, S> {
         };
         let (mut views, mut due, mut pause) = (self.views.subscribe(), log.due(), PAUSES[0]);
         loop {
-            log.hear(Outlet::of(&views.borrow_and_update()));
+            log.hear(RegistryProgress::of(&views.borrow_and_update()));
             due.mark_unchanged();
             match self.send_batch(log).await? {
                 Some(true) => pause = PAUSES[0],
@@ -153,14 +153,14 @@ pub(super) async fn send_while_waiting(
         let Ok(view) = client.view(area).await else {
             continue;
         };
-        let outlet = Outlet::of(&view);
-        match std::mem::take(&mut is_first) || log.is_ahead_of(outlet.declared) {
-            true => log.resume(outlet),
-            false => log.hear(outlet),
+        let registry_progress = RegistryProgress::of(&view);
+        match std::mem::take(&mut is_first) || log.is_ahead_of(registry_progress.declared) {
+            true => log.resume(registry_progress),
+            false => log.hear(registry_progress),
         }
         let batch = log.next_batch();
         if !batch.is_empty() && add_unstamped(area, client, &batch).await {
-            log.sent(&batch, outlet.declared);
+            log.sent(&batch, registry_progress.declared);
             // Both copies draw on one allowance.
             pause = pause.max(PAUSES[1] * batch.len() as u32 / BATCH as u32);
         }

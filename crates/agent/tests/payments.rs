@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use disk::SimulatedDisk;
-use flexgate_agent::{MeterLog, MeterRows, Outlet};
+use flexgate_agent::{MeterLog, MeterRows, RegistryProgress};
 use jiff::{SignedDuration, Timestamp};
 use ledger::*;
 use rand::seq::SliceRandom;
@@ -131,11 +131,11 @@ impl World {
     fn send(&mut self, copy: usize) {
         (self.copies[copy].log).tell_time(time(self.now));
         loop {
-            let outlet = Outlet::of(&self.ledger.view("a").unwrap());
+            let registry_progress = RegistryProgress::of(&self.ledger.view("a").unwrap());
             let Copy { log, has_heard, .. } = &mut self.copies[copy];
             match std::mem::replace(has_heard, true) {
-                true => log.hear(outlet),
-                false => log.resume(outlet),
+                true => log.hear(registry_progress),
+                false => log.resume(registry_progress),
             }
             let batch = self.copies[copy].log.next_batch();
             let Some(last) = batch.last() else {

@@ -20,10 +20,10 @@ use tokio::net::TcpListener;
 use tokio_stream::wrappers::WatchStream;
 use tokio_stream::{Stream, StreamExt};
 
-use crate::runner::Station;
+use crate::runner::StationRunner;
 
 /// Starts the listeners that the config asks for.
-pub async fn start(config: &Config, station: &Arc<Station>) -> anyhow::Result<()> {
+pub async fn start(config: &Config, station: &Arc<StationRunner>) -> anyhow::Result<()> {
     if let Some(address) = config.listen {
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("can't listen on {address}"))?;
@@ -44,11 +44,11 @@ pub async fn start(config: &Config, station: &Arc<Station>) -> anyhow::Result<()
     Ok(())
 }
 
-async fn status(State(station): State<Arc<Station>>) -> Json<Status> {
+async fn status(State(station): State<Arc<StationRunner>>) -> Json<Status> {
     Json(station.status.borrow().clone())
 }
 
-async fn schedule(State(station): State<Arc<Station>>) -> impl IntoResponse {
+async fn schedule(State(station): State<Arc<StationRunner>>) -> impl IntoResponse {
     let latest = station.latest().await;
     let json = latest.ok_or((
         StatusCode::NOT_FOUND,
@@ -57,14 +57,14 @@ async fn schedule(State(station): State<Arc<Station>>) -> impl IntoResponse {
     json.map(|json| ([(header::CONTENT_TYPE, "application/json")], json))
 }
 
-async fn running(State(station): State<Arc<Station>>) -> impl IntoResponse {
+async fn running(State(station): State<Arc<StationRunner>>) -> impl IntoResponse {
     let csv = station.running().await;
     let csv = csv.ok_or((StatusCode::NOT_FOUND, "no earlier period has outputs\n"));
     csv.map(|csv| ([(header::CONTENT_TYPE, "text/csv")], csv))
 }
 
 /// Each version of `running.csv`. While there is none, its header stands for it.
-pub(crate) fn running_versions(station: Arc<Station>) -> impl Stream<Item = String> {
+pub(crate) fn running_versions(station: Arc<StationRunner>) -> impl Stream<Item = String> {
     let changes = WatchStream::new(station.running_changed.subscribe());
     let changes = changes.merge(WatchStream::new(station.instructed.subscribe()).map(drop));
     let read = move |()| {
@@ -80,7 +80,7 @@ pub(crate) fn running_versions(station: Arc<Station>) -> impl Stream<Item = Stri
 }
 
 /// The newest schedule and status at once, then each new one.
-async fn events(State(station): State<Arc<Station>>) -> impl IntoResponse {
+async fn events(State(station): State<Arc<StationRunner>>) -> impl IntoResponse {
     let reader = station.clone();
     let latest = move |_| {
         let reader = reader.clone();
@@ -139,7 +139,7 @@ const GAUGES: [(&str, &str, Measure); 5] = [
     ),
 ];
 
-async fn serve_metrics(address: SocketAddr, station: Arc<Station>) -> anyhow::Result<()> {
+async fn serve_metrics(address: SocketAddr, station: Arc<StationRunner>) -> anyhow::Result<()> {
     let mut registry = Registry::with_prefix("flexgate_area");
     let gauges = GAUGES.map(|(name, help, measure)| {
         let gauge = Gauge::<f64, AtomicU64>::default();

@@ -20,13 +20,13 @@ use documents::Kept;
 use futures::FutureExt;
 use grid::Day;
 use ledger::AreaView;
-use proofs::depot::Depot;
+use proofs::uploader::ArchiveUploader;
 use protocol::pair::{LOCAL, Link, Listener};
 use protocol::{Client, Role};
 use station::{Config, Standby};
 
 pub use os::SOLVER_THREAD;
-use runner::{Remote, Share, Station, Surroundings, telecontrol};
+use runner::{OutputsLock, Remote, StationRunner, Surroundings, telecontrol};
 pub use turns::pass_over;
 
 /// How long the local API runs on after a stop, to tell its subscribers of the withdrawal.
@@ -77,7 +77,7 @@ fn start(config: &Config) -> anyhow::Result<()> {
 pub fn present_day(config: &Config, view: &AreaView) -> anyhow::Result<Arc<Day>> {
     let mut setting = agent::Setting::of(view);
     setting.is_live &= !config.trial;
-    Station::glance(&view.status.area, config, &setting)
+    StationRunner::glance(&view.status.area, config, &setting)
 }
 
 /// Moves an area from this machine to its standby, or else says after `limit` what stands in the way.
@@ -102,7 +102,7 @@ pub async fn hand_over(mut config: Config, folder: &Path, limit: Duration) -> an
 /// As [`run`], within the caller's runtime and through any client.
 pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Result<()> {
     let _claim = config.claim_folders(area)?;
-    let depot = Depot::open(area, config.upload_settings())?;
+    let uploader = ArchiveUploader::open(area, config.upload_settings())?;
     let (mut around, outputs) = (Surroundings::real(config)?, station::outputs_folder(config));
     let mut door = None;
     if let Some(Standby { listen, peer }) = config.standby.clone() {
@@ -114,15 +114,15 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
         });
     }
     RealDisk::open(&outputs)?;
-    let (disk, share) = (around.disk.clone(), Share::take(&outputs)?);
+    let (disk, share) = (around.disk.clone(), OutputsLock::take(&outputs)?);
     let kept = Kept::open(Arc::new(RealDisk::open(&config.folder)?)).await?;
-    let (station, jobs) = Station::new(area, config, around, kept);
-    let fill_depot = async {
-        if let Some(mut depot) = depot {
+    let (station, jobs) = StationRunner::new(area, config, around, kept);
+    let upload_archive = async {
+        if let Some(mut uploader) = uploader {
             let own = Arc::downgrade(&station);
-            depot.may_take_names =
+            uploader.may_take_names =
                 Box::new(move || own.upgrade().is_some_and(|it| it.is_sure_of_names()));
-            let mut faults = depot.keep_filled()?;
+            let mut faults = uploader.keep_uploading()?;
             while faults.changed().await.is_ok() {
                 station.fault("store", faults.borrow_and_update().clone());
             }
@@ -130,11 +130,11 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
         }
         std::future::pending().await
     };
-    let counter = telecontrol::Counter::new(station.clone());
+    let server = telecontrol::RequestServer::new(station.clone());
     let answer_other = async {
         match &door {
             Some((link, listener, peer)) => tokio::select! {
-                never = link.serve(listener, |it| counter.answer(it)) => never,
+                never = link.serve(listener, |it| server.answer(it)) => never,
                 never = link.keep_renewed(peer) => never,
             },
             None => std::future::pending().await,
@@ -147,8 +147,8 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
             never = station.run(jobs, client) => match never {},
             never = station.probe_outputs() => match never {},
             never = answer_other => match never {},
-            never = counter.serve_locally() => match never {},
-            stop = fill_depot => stop,
+            never = server.serve_locally() => match never {},
+            stop = upload_archive => stop,
         }
     };
     let stopped = AssertUnwindSafe(work).catch_unwind().await;

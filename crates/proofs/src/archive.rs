@@ -38,7 +38,7 @@ pub fn owner(area: &str) -> String {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Private {
+pub struct PrivateProof {
     /// An index of the pages in the [`PAGES`] folder beside it.
     pub evidence: ByteBuf,
     /// Kept only by an area that has an archive.
@@ -53,7 +53,7 @@ pub struct Origin {
     pub summary: ByteBuf,
 }
 
-impl Private {
+impl PrivateProof {
     pub fn encode(&self) -> io::Result<Vec<u8>> {
         let spreads = self.origin.as_ref().map(|it| &it.conditions.spreads);
         FORMAT.encode(&(self, spreads))
@@ -107,7 +107,7 @@ pub fn keep(
 
 fn copy_pages(pages: &Path, folder: PathBuf, cycle: u64, private: &[u8]) -> io::Result<()> {
     let (copies, originals) = (RealDisk::open(&folder)?, RealDisk::open(pages)?);
-    let index = Private::decode("the proof", private)?.evidence;
+    let index = PrivateProof::decode("the proof", private)?.evidence;
     let open = |folder| Evidence::from_bytes(&index, Some(folder)).ok();
     let is_archived = || open(&folder).is_some_and(|it| it.is_intact());
     let mut names = originals.list("")?;
@@ -158,7 +158,7 @@ pub fn carry_over_pages(archive: &Path, pack: &str, draft: &str) -> io::Result<(
     }
     let open = |name: String| {
         let proof = proofs.read(&name).ok()?.filter(|it| refers_to(it, pack))?;
-        let index = Private::decode(&name, &proof).ok()?.evidence;
+        let index = PrivateProof::decode(&name, &proof).ok()?.evidence;
         Evidence::from_bytes(&index, Some(&folder)).ok()
     };
     let names = proofs.list("")?.into_iter().filter(|it| is_proof(it));
@@ -211,7 +211,7 @@ pub fn refers_to(proof: &[u8], pack: &str) -> bool {
 pub fn reprove_with(file: &Path, options: Options) -> anyhow::Result<(Verdict, Digest)> {
     let name = file.display().to_string();
     let bytes = fs::read(file).with_context(|| name.clone())?;
-    let private = Private::decode(&name, &bytes)?;
+    let private = PrivateProof::decode(&name, &bytes)?;
     let origin = private.origin.with_context(|| {
         format!("{name} holds no inputs: the summary was made before the archive was set")
     })?;

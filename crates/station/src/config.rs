@@ -8,7 +8,7 @@ use anyhow::ensure;
 use disk::{Claim, is_same_folder};
 use grid::AreaFiles;
 use proofs::archive::{self, PAGES};
-use proofs::depot;
+use proofs::uploader;
 use protocol::Connection;
 use protocol::pair::LOCAL;
 use serde::{Deserialize, Serialize};
@@ -110,8 +110,8 @@ impl Config {
         Ok(claim)
     }
 
-    pub fn upload_settings(&self) -> depot::Settings<'_> {
-        depot::Settings {
+    pub fn upload_settings(&self) -> uploader::Settings<'_> {
+        uploader::Settings {
             archive: self.archive.as_deref(),
             archive_store: self.archive_store.as_ref(),
             archive_days: self.archive_days,

@@ -20,13 +20,13 @@ pub struct Past {
     pub switches: Vec<Switch>,
 }
 
-pub struct Keeper {
+pub struct PastFile {
     /// A rehearsal has none, since its past is another.
     memo: Option<Memo>,
     followed: Once,
 }
 
-impl Keeper {
+impl PastFile {
     pub fn new(config: &Config) -> Self {
         let registry = Some(&config.registry).filter(|it| !it.rehearsal);
         Self {

@@ -13,7 +13,7 @@ use ledger::{MeterReading, Rank, Revision};
 use serde::{Deserialize, Serialize};
 use summary::PERIOD;
 
-use super::{BATCH, MeterRows, Outlet};
+use super::{BATCH, MeterRows, RegistryProgress};
 
 /// How far ahead a meter's clock may be.
 const METER_AHEAD: SignedDuration = SignedDuration::from_mins(1);
@@ -36,7 +36,7 @@ pub struct Book {
     /// How long until the doubts so far have earned the repeats that they cost.
     debt: SignedDuration,
     /// As last heard.
-    pub outlet: Option<Outlet>,
+    pub registry_progress: Option<RegistryProgress>,
     /// The area's time. It says only which rows are in the future, and orders none.
     now: Option<Timestamp>,
 }
@@ -93,7 +93,7 @@ impl Book {
     }
 
     pub fn highest(&self) -> Revision {
-        (self.outlet).map_or(self.highest, |it| it.highest.max(self.highest))
+        (self.registry_progress).map_or(self.highest, |it| it.highest.max(self.highest))
     }
 
     /// Of the row that stands for that date.
@@ -251,7 +251,9 @@ impl Book {
 
     /// The latest date that has come. A trial's readings may be ahead of every clock.
     pub fn reached(&self) -> Timestamp {
-        let declared = self.outlet.map_or(Timestamp::MIN, |it| it.declared);
+        let declared = self
+            .registry_progress
+            .map_or(Timestamp::MIN, |it| it.declared);
         (self.now).map_or(Timestamp::MAX, |it| declared.max(it + METER_AHEAD))
     }
 

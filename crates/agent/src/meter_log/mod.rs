@@ -46,7 +46,7 @@ pub struct MeterLog {
 
 /// How far the registry has got.
 #[derive(Clone, Copy)]
-pub struct Outlet {
+pub struct RegistryProgress {
     /// Its cycle's start.
     pub start: Timestamp,
     /// The date of its fallback.
@@ -55,7 +55,7 @@ pub struct Outlet {
     pub highest: Revision,
 }
 
-impl Outlet {
+impl RegistryProgress {
     pub fn of(view: &AreaView) -> Self {
         Self {
             start: view.cycle.start,
@@ -127,16 +127,17 @@ impl MeterLog {
         self.edit(|book| book.tell_time(now));
     }
 
-    pub fn hear(&self, outlet: Outlet) {
-        lock(&self.book).outlet = Some(outlet);
+    pub fn hear(&self, registry_progress: RegistryProgress) {
+        lock(&self.book).registry_progress = Some(registry_progress);
     }
 
     /// For the first news of a registry that others may have written to, or that may have gone back.
     /// It may then lack what it has acknowledged since the fallback that it has.
-    pub fn resume(&self, outlet: Outlet) {
+    pub fn resume(&self, registry_progress: RegistryProgress) {
         self.edit(|book| {
-            book.outlet = Some(outlet);
-            let is_lost = |it| matches!(it, Stage::Sent(under) if under >= outlet.declared);
+            book.registry_progress = Some(registry_progress);
+            let is_lost =
+                |it| matches!(it, Stage::Sent(under) if under >= registry_progress.declared);
             let lost = book.rows.iter().filter(|it| is_lost(it.1.stage));
             for at in Vec::from_iter(lost.map(|it| *it.0)) {
                 book.set_stage(at, Stage::New);
@@ -199,7 +200,7 @@ impl MeterLog {
         }
         // By the registry's dates, so that no jump of this machine's clock forgets any.
         let present = book
-            .outlet
+            .registry_progress
             .map_or(Timestamp::MIN, |it| it.start.min(declared));
         let is_old = |at| present.duration_since(at) > KEPT;
         let old = book.rows.iter().take_while(|it| is_old(*it.0));

@@ -11,15 +11,15 @@ use station::outputs::{self, Writing};
 use station::record::{Journal, Orders};
 use station::{Alarm, Config, Status, outputs_folder};
 
-use super::{Station, lock};
+use super::{StationRunner, lock};
 
 const STOPPED: &str = "the area has stopped";
 
 /// A process's share of a folder of outputs. A twin that was started by mistake, or the one that
 /// has taken over, may have another.
-pub struct Share(File);
+pub struct OutputsLock(File);
 
-impl Share {
+impl OutputsLock {
     pub fn take(folder: &Path) -> io::Result<Self> {
         let folder = File::open(folder)?;
         // Where folders can't be locked, every process takes itself to be alone.
@@ -46,10 +46,10 @@ fn withdraw(config: &Config, has_named: bool, cause: &str) -> Option<Alarm> {
     Some(alarm)
 }
 
-impl Station {
+impl StationRunner {
     /// Withdraws the outputs for good, with an alarm. It needs nothing of the state machine, which may
     /// have crashed. The process must then end. It blocks.
-    pub(crate) fn stop(&self, share: &Share, cause: &str) {
+    pub(crate) fn stop(&self, share: &OutputsLock, cause: &str) {
         *lock(&self.is_stopped) = true;
         let has_named = self.status.borrow().incarnation.is_some();
         if share.is_last()
@@ -63,7 +63,7 @@ impl Station {
     }
 }
 
-/// As [`Station::stop`], for an area that has no station. Another area's folders are left alone.
+/// As [`StationRunner::stop`], for an area that has no station. Another area's folders are left alone.
 pub fn stop_early(config: &Config, cause: &str) {
     let folder = outputs_folder(config);
     let owner = match config.registry.identity.holder() {
@@ -74,7 +74,7 @@ pub fn stop_early(config: &Config, cause: &str) {
     if !is_own(&folder) {
         return;
     }
-    if Share::take(&folder).is_ok_and(|it| it.is_last())
+    if OutputsLock::take(&folder).is_ok_and(|it| it.is_last())
         && let Some(alarm) = withdraw(config, false, cause)
         && is_own(&config.state)
     {

@@ -18,7 +18,7 @@ use station::state::{Event, Job, Sending, TICK};
 use station::status::CUT_OFF;
 use tokio::time::{sleep, timeout};
 
-use super::{Jobs, Station, lock};
+use super::{Jobs, StationRunner, lock};
 use crate::turns::Claim;
 
 /// How long a replica gets to tell the time, and how often it is asked while all is well.
@@ -27,7 +27,7 @@ const ASK_EVERY: Duration = Duration::from_mins(1);
 /// How often it asks which copy is active. If another takes over, this much more is in doubt.
 const CONFIRM_EVERY: Duration = Duration::from_secs(10);
 
-impl Station {
+impl StationRunner {
     pub async fn run(self: &Arc<Self>, jobs: Jobs, client: &Client) -> Infallible {
         tokio::select! {
             biased;
@@ -194,13 +194,14 @@ impl Station {
         if *is_stopped {
             return;
         }
-        let seal = (self.seal.as_ref()).filter(|_| writing.changes.contains(&true));
-        seal.inspect(|it| it.remove());
+        let outputs_timestamp =
+            (self.outputs_timestamp.as_ref()).filter(|_| writing.changes.contains(&true));
+        outputs_timestamp.inspect(|it| it.remove());
         let clock = writing.clock;
         let (written, now) = (writing.carry_out(&self.outputs), self.now());
-        if let Some((seal, clock)) = seal.zip(clock) {
+        if let Some((outputs_timestamp, clock)) = outputs_timestamp.zip(clock) {
             // Without it, the next stop only counts as a gap.
-            seal.set(Moment { clock, now }).ok();
+            outputs_timestamp.set(Moment { clock, now }).ok();
         }
         (self.running_changed).send_if_modified(|()| written.running.is_some());
         if written.day == Some(Ok(())) {

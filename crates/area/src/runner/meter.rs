@@ -14,9 +14,9 @@ use station::inputs::{Inputs, METER, Reading};
 use station::state::{Event, TICK};
 use tokio::time::sleep;
 
-use super::Station;
+use super::StationRunner;
 
-impl Station {
+impl StationRunner {
     /// A document's answer waits for its own rows to be saved. This is for the rest.
     pub(super) async fn keep_readings_saved(self: &Arc<Self>) -> Infallible {
         let save = async {

@@ -1,6 +1,6 @@
 //! A real area: its input folder, its solver and its outputs.
 //!
-//! [`state`] makes every decision. A [`Station`] only brings it events, from its documents and the agent, and
+//! [`state`] makes every decision. A [`StationRunner`] only brings it events, from its documents and the agent, and
 //! carries out its commands.
 
 mod exit;
@@ -8,8 +8,8 @@ mod intake;
 mod jobs;
 mod meter;
 mod opening;
+mod outputs_timestamp;
 mod pair;
-mod seal;
 mod site;
 mod solver;
 pub(crate) mod telecontrol;
@@ -35,11 +35,11 @@ use station::{Config, Status};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::sync::{Notify, watch};
 
-pub(crate) use exit::{Share, stop_early};
+pub(crate) use exit::{OutputsLock, stop_early};
 use intake::Intake;
+use outputs_timestamp::OutputsTimestamp;
 use pair::Pair;
 pub use pair::{Remote, hand_over};
-use seal::Seal;
 use solver::Solver;
 
 type Clocks = Arc<dyn Fn() -> Now + Send + Sync>;
@@ -78,19 +78,19 @@ impl Surroundings {
 
 /// Brings events to the state machine, from any thread and without waiting.
 #[derive(Clone)]
-struct Post(mpsc::Sender<Event>, Arc<Notify>);
+struct EventSender(mpsc::Sender<Event>, Arc<Notify>);
 
-impl Post {
+impl EventSender {
     fn send(&self, event: Event) {
         self.0.send(event).ok();
         self.1.notify_one();
     }
 }
 
-/// What a station has been ordered to do. [`Station::run`] does it.
+/// What a station has been ordered to do. [`StationRunner::run`] does it.
 pub struct Jobs(UnboundedReceiver<Job>);
 
-pub struct Station {
+pub struct StationRunner {
     pub status: watch::Sender<Status>,
     /// Changes when the day's files have been replaced. It has what stands for them while they can't be.
     pub(crate) instructed: watch::Sender<Option<String>>,
@@ -98,7 +98,7 @@ pub struct Station {
     pub(crate) running_changed: watch::Sender<()>,
 
     state: Mutex<(State, mpsc::Receiver<Event>)>,
-    post: Post,
+    post: EventSender,
     jobs: UnboundedSender<Job>,
     /// When the next step is due, by the boot clock.
     wake: watch::Sender<Duration>,
@@ -113,9 +113,9 @@ pub struct Station {
     revision: watch::Sender<Current>,
     /// More may join them while one is on its way.
     queued_switches: Mutex<Vec<inputs::Switch>>,
-    /// What the registry should witness, once this copy is active.
-    to_witness: watch::Sender<Option<Note>>,
-    notary: pair::Notary,
+    /// What the registry should note, once this copy is active.
+    to_note: watch::Sender<Option<Note>>,
+    note_requests: pair::NoteRequests,
 
     area: String,
     config: Config,
@@ -125,8 +125,8 @@ pub struct Station {
     journal: Mutex<Journal>,
     pair: Option<Arc<Pair>>,
     outputs: PathBuf,
-    seal: Option<Seal>,
-    past: past::Keeper,
+    outputs_timestamp: Option<OutputsTimestamp>,
+    past: past::PastFile,
     /// Held while output files are replaced.
     is_stopped: Mutex<bool>,
     /// Held while a gateway's readings are copied to the input folder.
@@ -144,7 +144,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-impl Station {
+impl StationRunner {
     /// Gives the state machine every event so far, and then a question. It blocks, but only briefly.
     fn step<T>(&self, question: impl FnOnce(&State) -> T) -> T {
         let (state, events) = &mut *lock(&self.state);
@@ -161,7 +161,7 @@ impl Station {
                         .map(|(cycle, start)| Output::hold(cycle, start));
                     replace_other(&self.instructed, hold.map(|it| it.empty_json()));
                     (self.running_changed).send_if_modified(|()| report.fault.is_some());
-                    replace_other(&self.to_witness, report.to_witness.clone());
+                    replace_other(&self.to_note, report.to_note.clone());
                     self.status.send_modify(|status| report.enter(status));
                 }
                 Command::Do(job) => drop(self.jobs.send(job)),
@@ -201,7 +201,7 @@ impl Station {
 
     /// The incarnation that the registry has given it, unless it has heard of a later one.
     pub fn confirmed_as(&self) -> Option<u64> {
-        self.step(|it| it.to_witness().and(it.runs_as()))
+        self.step(|it| it.to_note().and(it.runs_as()))
     }
 
     /// Those of the model, the lists and the forecast's rows, and those with the latest readings.

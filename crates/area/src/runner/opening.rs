@@ -6,8 +6,8 @@ use agent::{MeterLog, Setting};
 use disk::{Disk, RealDisk};
 use documents::{Holdings, Kept};
 use grid::Day;
-use station::inputs::{First, Hearing, Horizon, Judge};
-use station::outputs::{self, Told};
+use station::inputs::{First, Horizon, Judge, Review};
+use station::outputs::{self, PeriodRows};
 use station::record::{self, Journal};
 use station::state::{Event, Start, State};
 use station::{Config, Status, clock, outputs_folder, past};
@@ -17,14 +17,14 @@ use tokio::sync::{Notify, watch};
 use super::intake::{self, Intake};
 use super::pair::Pair;
 use super::solver::Solver;
-use super::{Jobs, Post, Station, Surroundings, lock};
-use crate::runner::seal::Seal;
+use super::{EventSender, Jobs, StationRunner, Surroundings, lock};
+use crate::runner::outputs_timestamp::OutputsTimestamp;
 
 /// What a process finds before it has done anything.
 struct Found {
     start: Start,
     journal: Journal,
-    seal: Option<Seal>,
+    outputs_timestamp: Option<OutputsTimestamp>,
     judge: Judge,
     first: First,
     /// Whether an earlier release ran the area last.
@@ -39,7 +39,8 @@ impl Found {
         horizon: Option<&Horizon>,
     ) -> Self {
         let outputs = outputs_folder(config);
-        let seal = (around.memory.as_ref()).map(|it| Seal::new(it, &outputs, &around.boot));
+        let outputs_timestamp =
+            (around.memory.as_ref()).map(|it| OutputsTimestamp::new(it, &outputs, &around.boot));
         let boot = around.other.as_ref().map(|_| around.boot.clone());
         let journal = Journal::in_folder(&config.state, &outputs, boot);
         let (mut record, is_behind) = journal.load(&*around.disk);
@@ -55,7 +56,7 @@ impl Found {
             is_upgraded |= !first.accepted.is_empty();
         }
         let mut judge = Judge::new(area, &config.ties);
-        let revisions = judge.hear(Hearing {
+        let revisions = judge.hear(Review {
             holdings,
             first: &first,
             unkept: &[],
@@ -68,11 +69,13 @@ impl Found {
         });
         let start = Start {
             record,
-            past: past::Keeper::new(config).read(),
+            past: past::PastFile::new(config).read(),
             is_behind,
             is_paired: around.other.is_some(),
-            told: Told::read(&outputs),
-            sealed: seal.as_ref().and_then(Seal::unbroken_since),
+            told: PeriodRows::read(&outputs),
+            timestamped: outputs_timestamp
+                .as_ref()
+                .and_then(OutputsTimestamp::unbroken_since),
             named: outputs::read_writer(&outputs),
             withdrawal: outputs::withdrawal(&outputs),
             revisions,
@@ -80,7 +83,7 @@ impl Found {
         Self {
             start,
             journal,
-            seal,
+            outputs_timestamp,
             judge,
             first,
             is_upgraded,
@@ -88,7 +91,7 @@ impl Found {
     }
 }
 
-impl Station {
+impl StationRunner {
     /// It writes nothing until its jobs are run.
     pub fn new(
         area: &str,
@@ -114,7 +117,7 @@ impl Station {
             None,
         );
         let start = found.start;
-        lock(&solver.ration).resume(start.record.quota);
+        lock(&solver.quota_budget).resume(start.record.quota);
         let pair = |other| Pair::new(other, &start.record).into();
         let pair = around.other.clone().map(pair);
         let state = State::new(config, start, (around.clocks)());
@@ -125,8 +128,8 @@ impl Station {
             instructed: watch::Sender::default(),
             running_changed: watch::Sender::default(),
             state: Mutex::new((state, events)),
-            post: Post(sender, Arc::default()),
-            past: past::Keeper::new(config),
+            post: EventSender(sender, Arc::default()),
+            past: past::PastFile::new(config),
             queued_switches: Mutex::default(),
             jobs,
             wake: watch::Sender::default(),
@@ -135,8 +138,8 @@ impl Station {
             horizon: watch::Sender::default(),
             ask_time: Notify::new(),
             time_asked: watch::Sender::default(),
-            to_witness: watch::Sender::default(),
-            notary: Default::default(),
+            to_note: watch::Sender::default(),
+            note_requests: Default::default(),
             area: area.into(),
             config: config.clone(),
             meter_log: Arc::new(MeterLog::open(around.disk.clone())),
@@ -145,7 +148,7 @@ impl Station {
             kept,
             journal: found.journal.into(),
             outputs: outputs_folder(config),
-            seal: found.seal,
+            outputs_timestamp: found.outputs_timestamp,
             is_stopped: Mutex::default(),
             copying_samples: Mutex::default(),
             solver: solver.into(),

@@ -9,7 +9,7 @@ use certificate::Evidence;
 use grid::Doubt;
 use jiff::Timestamp;
 use ledger::Fallback;
-use proofs::archive::Private;
+use proofs::archive::PrivateProof;
 use proofs::store::proof_path;
 use serde_bytes::ByteBuf;
 use station::Urgency;
@@ -23,7 +23,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
 use super::pair::Role;
-use super::{Station, lock};
+use super::{StationRunner, lock};
 
 /// How long a verification waits for the outputs of the periods before its own.
 const CATCHING_UP: Duration = Duration::from_secs(10);
@@ -33,7 +33,7 @@ const NOTICE: Duration = Duration::from_secs(30);
 /// How soon a wait notices what only time has changed.
 const POLL: Duration = Duration::from_millis(200);
 
-impl Station {
+impl StationRunner {
     /// A trial that is dated today looks live to the agent.
     pub(super) fn own(&self, setting: &Setting) -> Setting {
         Setting {
@@ -157,7 +157,7 @@ impl Station {
         private: Option<Vec<u8>>,
     ) -> Result<Checked, Rejection> {
         let unpack = |bytes: Vec<u8>| {
-            let index = Private::decode("the proof", &bytes)?.evidence;
+            let index = PrivateProof::decode("the proof", &bytes)?.evidence;
             anyhow::Ok((
                 Evidence::from_bytes(&index, Some(&self.solver.pages))?,
                 index,
@@ -192,7 +192,7 @@ impl Station {
     }
 }
 
-impl Site for Station {
+impl Site for StationRunner {
     type Day = Case;
     type Checked = Checked;
 
@@ -242,7 +242,7 @@ impl Site for Station {
     }
 
     fn inputs_noted(&self) {
-        self.notary.grant();
+        self.note_requests.grant();
     }
 
     async fn given_way(self: &Arc<Self>) {
@@ -299,7 +299,7 @@ impl Site for Station {
                 return;
             };
             record.open_evidence(&station.solver.pages);
-            lock(&station.solver.ration).resume(record.quota);
+            lock(&station.solver.quota_budget).resume(record.quota);
             station.post.send(Event::TookOver(record.orders));
         })
         .await;
@@ -319,10 +319,12 @@ impl Site for Station {
         let gate = self.studied.borrow().as_ref().and_then(|it| it.1);
         let to_gate = gate.and_then(|it| it.duration_since(time).try_into().ok());
         let proof = self.solver.summarise(case.clone(), to_gate, coarse).await;
-        if let Some((start, used)) = lock(&self.solver.ration).to_save() {
+        if let Some((start, used)) = lock(&self.solver.quota_budget).to_save() {
             self.post.send(Event::Quota(start, used));
         }
-        proof.iter().for_each(|it| self.bequeath(case, it));
+        proof
+            .iter()
+            .for_each(|it| self.leave_for_successor(case, it));
         // Which readings are covered has changed with it.
         self.changes.send_replace(());
         proof

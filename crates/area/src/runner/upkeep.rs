@@ -10,12 +10,12 @@ use station::Status;
 use station::state::TICK;
 use tokio::time::{sleep, timeout};
 
-use super::Station;
+use super::StationRunner;
 
 /// How long the status file may lag while a summary is being worked on.
 const PASSING: Duration = Duration::from_millis(500);
 
-impl Station {
+impl StationRunner {
     pub(super) fn warn(&self, topic: &str, text: Option<String>) {
         self.status
             .send_if_modified(|status| status.warn(topic, text));

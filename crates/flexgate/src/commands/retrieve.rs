@@ -28,7 +28,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(area) => area,
         None => config.registry.identity.holder()?.identity.name,
     };
-    let proof = proofs::depot::retrieve(&store, &area, &args.name, &out)?;
+    let proof = proofs::uploader::retrieve(&store, &area, &args.name, &out)?;
     println!("wrote {}", proof.display());
     Ok(())
 }

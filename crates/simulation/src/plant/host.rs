@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
-use area::runner::{Remote, Station, Surroundings};
+use area::runner::{Remote, StationRunner, Surroundings};
 use disk::{Disk, SimulatedDisk};
 use documents::{Holdings, Kept, MARKER, Name};
 use jiff::{SignedDuration, Timestamp};
@@ -31,7 +31,7 @@ pub struct Machine {
     pub boots: u32,
     /// It is apart from the state's disk, so a fault may strike either or both.
     pub folder: Arc<SimulatedDisk>,
-    station: Weak<Station>,
+    station: Weak<StationRunner>,
 }
 
 /// Forgets the station when its process dies.
@@ -71,7 +71,7 @@ impl Host {
         self.machine.lock().expect("a simulated task panicked")
     }
 
-    pub fn station(&self) -> Option<Arc<Station>> {
+    pub fn station(&self) -> Option<Arc<StationRunner>> {
         self.machine().station.upgrade()
     }
 
@@ -154,7 +154,7 @@ impl Host {
         };
         let opened = Kept::open(self.folder()).await;
         let kept = opened.map_err(|it| Error::Unknown(it.to_string()))?;
-        let (station, jobs) = Station::new(area, &self.config, around, kept);
+        let (station, jobs) = StationRunner::new(area, &self.config, around, kept);
         self.machine().station = Arc::downgrade(&station);
         let _running = Running(self);
         tokio::select! {

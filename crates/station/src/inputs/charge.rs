@@ -11,7 +11,7 @@ use grid::{Device, Kind};
 use jiff::{SignedDuration, Timestamp};
 
 use super::arrival::Arrivals;
-use super::docket::{Docket, Verdict};
+use super::review_list::{ReviewList, Verdict};
 use super::{CHARGE, Inputs, check_spare};
 use crate::clock::Sighting;
 use crate::record::gain::SAME_MWH;
@@ -93,7 +93,11 @@ pub struct Charges {
 
 impl Charges {
     /// Judges the new documents, and gives what stands then.
-    pub(super) fn update(self: &Arc<Self>, docket: &mut Docket, inputs: &Inputs) -> Arc<Self> {
+    pub(super) fn update(
+        self: &Arc<Self>,
+        review_list: &mut ReviewList,
+        inputs: &Inputs,
+    ) -> Arc<Self> {
         let has_stores = Arc::ptr_eq(&self.stores.devices, &inputs.area.devices);
         let stores = match has_stores {
             true => self.stores.clone(),
@@ -101,12 +105,12 @@ impl Charges {
         };
         let [past, future] = self
             .divide
-            .map(|it| it.map(|it| docket.arrivals.is_future(it)));
+            .map(|it| it.map(|it| review_list.arrivals.is_future(it)));
         let mut is_news = !has_stores || past == Some(true) || future == Some(false);
-        is_news |= self.cycle != docket.arrivals.known.cycle;
+        is_news |= self.cycle != review_list.arrivals.known.cycle;
         let mut known = BTreeMap::from_iter(self.documents.iter().map(|it| (&it.id, it)));
         let mut documents = Vec::new();
-        for document in docket.accepted(CHARGE) {
+        for document in review_list.accepted(CHARGE) {
             let same = known.remove(&document.id);
             let same = same.filter(|it| has_stores && it.sighting.delivered == document.arrived);
             is_news |= same.is_none();
@@ -114,29 +118,29 @@ impl Charges {
                 let rows = Rows::parse(&document.bytes, &stores);
                 // New devices may have put most of them out of range.
                 let rows = rows.unwrap_or_else(|it| Rows::all_bad(&document.bytes, &stores, &it));
-                docket.delivered(document, rows)
+                review_list.delivered(document, rows)
             }));
         }
         is_news |= self.used().any(|it| known.contains_key(&it.id));
-        for document in docket.unjudged(CHARGE) {
+        for document in review_list.unjudged(CHARGE) {
             let revision = document.id.name.revision;
             let above = documents.partition_point(|it| it.id.name.revision <= revision);
             let checked = check_spare(document, &COLUMNS);
             let verdict = match checked.and_then(|()| Rows::parse(&document.bytes, &stores)) {
                 Err(cause) => Verdict::Refused(cause.to_string()),
-                Ok(rows) if rows.are_replaced(&documents[above..], docket.arrivals) => {
+                Ok(rows) if rows.are_replaced(&documents[above..], review_list.arrivals) => {
                     Verdict::Replaced
                 }
                 Ok(rows) => {
-                    documents.insert(above, docket.delivered(document, rows));
+                    documents.insert(above, review_list.delivered(document, rows));
                     is_news = true;
                     Verdict::Accepted
                 }
             };
-            docket.rule(document, verdict);
+            review_list.rule(document, verdict);
         }
         match is_news {
-            true => Self::of(stores, documents, docket.arrivals).into(),
+            true => Self::of(stores, documents, review_list.arrivals).into(),
             false => self.clone(),
         }
     }
@@ -223,7 +227,7 @@ impl Charges {
     }
 }
 
-impl Docket<'_> {
+impl ReviewList<'_> {
     fn delivered(&self, document: &Document, rows: Rows) -> Arc<Delivered> {
         let (id, sighting) = (document.id.clone(), self.sighting(document));
         Delivered { id, sighting, rows }.into()

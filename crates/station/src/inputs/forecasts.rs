@@ -13,8 +13,8 @@ use grid::table::Cell;
 use grid::{AreaFiles, Forecast, PERIOD};
 use jiff::Timestamp;
 
-use super::docket::{Docket, Verdict, revision};
 use super::model::Reader;
+use super::review_list::{ReviewList, Verdict, revision};
 use super::{FORECAST, Inputs, succession, table};
 use crate::record::KEPT_BEFORE;
 
@@ -51,9 +51,9 @@ fn are_covered(own: Range<Timestamp>, others: &[Range<Timestamp>]) -> bool {
 pub struct Forecasts(BTreeMap<Id, Arc<Forecast>>);
 
 impl Forecasts {
-    pub fn follow(&mut self, docket: &Docket) {
+    pub fn follow(&mut self, review_list: &ReviewList) {
         let mut known = std::mem::take(&mut self.0);
-        for document in docket.accepted(FORECAST) {
+        for document in review_list.accepted(FORECAST) {
             let read = || {
                 Forecast::parse(FORECAST, &document.bytes)
                     .ok()
@@ -65,19 +65,24 @@ impl Forecasts {
     }
 
     /// Judges those that are below the highest.
-    pub fn judge_late(&mut self, docket: &mut Docket, reader: Reader, set: &Snapshot<Inputs>) {
+    pub fn judge_late(
+        &mut self,
+        review_list: &mut ReviewList,
+        reader: Reader,
+        set: &Snapshot<Inputs>,
+    ) {
         let Some((files, previous)) = set.in_force() else {
             return;
         };
-        for document in docket.unjudged(FORECAST) {
-            if !docket.is_passed(document) {
+        for document in review_list.unjudged(FORECAST) {
+            if !review_list.is_passed(document) {
                 continue;
             }
             let mut late = files.clone();
             late.insert(FORECAST.into(), document.to_file());
             let below = self.0.range(..&document.id).next_back().map(|it| &**it.1);
             let judged = documents::parse(&reader, &late, set.in_force()).and_then(|inputs| {
-                (docket.arrivals).admit_late_forecast(&inputs, previous, below)?;
+                (review_list.arrivals).admit_late_forecast(&inputs, previous, below)?;
                 succession::admit_periods(&inputs)?;
                 Ok(inputs.area.forecast.clone())
             });
@@ -90,7 +95,7 @@ impl Forecasts {
                     Verdict::Accepted
                 }
             };
-            docket.rule(document, verdict);
+            review_list.rule(document, verdict);
         }
     }
 
@@ -102,17 +107,19 @@ impl Forecasts {
     }
 
     /// In rising revision.
-    pub fn issues(&self, docket: &Docket, inputs: Option<&Inputs>) -> Vec<Issue> {
+    pub fn issues(&self, review_list: &ReviewList, inputs: Option<&Inputs>) -> Vec<Issue> {
         let network = inputs.map(|it| &*it.network_file);
         let model = [AreaFiles::SETTINGS, AreaFiles::DEVICES].into_iter();
-        let model = model.chain(network).filter_map(|it| docket.highest(it));
+        let model = model
+            .chain(network)
+            .filter_map(|it| review_list.highest(it));
         let model = model.filter(|it| revision(it) != Revision::FIRST);
         let modelled = model.map(|it| it.arrived).max().unwrap_or(UNIX_EPOCH);
-        let cycle = docket.arrivals.known.cycle;
+        let cycle = review_list.arrivals.known.cycle;
         let from = cycle.map_or(Timestamp::MIN, |it| it.0 - PERIOD * KEPT_BEFORE);
         let (mut issues, mut higher) = (Vec::new(), Vec::new());
         let mut earliest = None::<SystemTime>;
-        for document in docket.of(FORECAST).rev() {
+        for document in review_list.of(FORECAST).rev() {
             let Some(rows) = self.0.get(&document.id) else {
                 continue;
             };

@@ -7,10 +7,10 @@ use agent::{MeterRows, Tie};
 use documents::{Document, Holdings, Id, Name, Revision, Snapshot};
 
 use super::charge::Charges;
-use super::docket::{Docket, First, Verdict, revision};
 use super::forecasts::{self, Forecasts, Issue};
 use super::meter::Meter;
 use super::model::Reader;
+use super::review_list::{First, ReviewList, Verdict, revision};
 use super::ties::Switches;
 use super::whole::Whole;
 use super::{
@@ -27,9 +27,9 @@ const MOST_UNREAD: usize = 4;
 /// How many verdicts outlast their documents, for senders who have yet to be told.
 const MOST_PAST: usize = 8192;
 
-/// All that one hearing goes by.
+/// All that one review goes by.
 #[derive(Clone, Copy)]
-pub struct Hearing<'a> {
+pub struct Review<'a> {
     pub holdings: &'a Holdings,
     /// They count until `holdings` have begun.
     pub first: &'a First,
@@ -54,7 +54,7 @@ pub struct Judge {
     verdicts: BTreeMap<Id, Verdict>,
     past: VecDeque<(Id, Verdict)>,
     sightings: BTreeMap<Id, Sighting>,
-    /// What the last hearing went by.
+    /// What the last review went by.
     horizon: Horizon,
     first: Option<First>,
     whole: Whole,
@@ -77,18 +77,18 @@ impl Judge {
         }
     }
 
-    /// Gives each state that the inputs go through, if they change. A first hearing begins with what
+    /// Gives each state that the inputs go through, if they change. A first review begins with what
     /// was accepted before it.
-    pub fn hear(&mut self, hearing: Hearing) -> Vec<Current> {
-        let Hearing { holdings, now, .. } = hearing;
-        let first = Some(hearing.first).filter(|_| !holdings.has_begun());
+    pub fn hear(&mut self, review: Review) -> Vec<Current> {
+        let Review { holdings, now, .. } = review;
+        let first = Some(review.first).filter(|_| !holdings.has_begun());
         let unkept = first
             .iter()
             .flat_map(|it| &it.documents)
-            .chain(hearing.unkept);
+            .chain(review.unkept);
         let all = holdings.documents().chain(unkept).map(|it| (&it.id, it));
         let all = BTreeMap::from_iter(all);
-        self.prepare(&all, first, hearing);
+        self.prepare(&all, first, review);
 
         let mut by_file = BTreeMap::<_, Vec<_>>::new();
         for (id, document) in all {
@@ -96,8 +96,8 @@ impl Judge {
         }
         let (mut verdicts, sightings) =
             (std::mem::take(&mut self.verdicts), self.sightings.clone());
-        let arrivals = hearing.horizon.clone().at(now);
-        let mut docket = Docket {
+        let arrivals = review.horizon.clone().at(now);
+        let mut review_list = ReviewList {
             disputed: disputed(&by_file, holdings),
             settled: (holdings
                 .documents()
@@ -111,18 +111,21 @@ impl Judge {
             arrivals: &arrivals,
             now,
             may_judge: false,
-            may_relent: std::mem::replace(&mut self.horizon, hearing.horizon.clone())
+            may_relent: std::mem::replace(&mut self.horizon, review.horizon.clone())
                 != self.horizon,
         };
-        docket.find_standing();
+        review_list.find_standing();
         // A waiting copy's verdicts on its first files are never kept, but it must know that it has some.
-        let mut states =
-            self.go_through(&mut docket, hearing, hearing.may_judge || first.is_some());
-        let refused = self.refusals(&docket, hearing, first);
-        let is_open = |file: &&str| !docket.open(file).is_empty();
-        let awaits_verdicts = !hearing.is_complete
-            || self.whole.must_wait(&docket)
-            || !docket.may_judge && docket.by_file.keys().any(is_open);
+        let mut states = self.go_through(
+            &mut review_list,
+            review,
+            review.may_judge || first.is_some(),
+        );
+        let refused = self.refusals(&review_list, review, first);
+        let is_open = |file: &&str| !review_list.open(file).is_empty();
+        let awaits_verdicts = !review.is_complete
+            || self.whole.must_wait(&review_list)
+            || !review_list.may_judge && review_list.by_file.keys().any(is_open);
         let did_await = self.current.as_ref().is_none_or(|it| it.awaits_verdicts);
         for state in &mut states {
             (state.refused, state.awaits_verdicts) = (refused.clone(), did_await);
@@ -130,8 +133,8 @@ impl Judge {
         let last = states.last_mut().expect("there is always one");
         last.awaits_verdicts = awaits_verdicts;
         // None may go for the sake of one that a power cut could lose.
-        self.spent = self.find_spent(&docket, last);
-        self.spent.retain(|_| hearing.unkept.is_empty());
+        self.spent = self.find_spent(&review_list, last);
+        self.spent.retain(|_| review.unkept.is_empty());
         self.verdicts = verdicts;
 
         let mut news = Vec::new();
@@ -144,12 +147,12 @@ impl Judge {
     }
 
     /// Forgets what is no longer held, and notes what is new.
-    fn prepare(&mut self, all: &BTreeMap<&Id, &Document>, first: Option<&First>, hearing: Hearing) {
+    fn prepare(&mut self, all: &BTreeMap<&Id, &Document>, first: Option<&First>, review: Review) {
         let is_mended = first.is_some() && first != self.first.as_ref();
         if is_mended {
             self.whole = Whole::default();
         }
-        if is_mended || first.is_none() && !hearing.may_judge {
+        if is_mended || first.is_none() && !review.may_judge {
             self.verdicts.clear();
         }
         self.first = first.cloned();
@@ -165,10 +168,7 @@ impl Judge {
         self.sightings.retain(|id, it| is_current(id, it));
         for (id, document) in all.iter().filter(|it| AGEING.contains(&&*it.0.name.file)) {
             if !self.sightings.contains_key(id) {
-                let sighting = hearing
-                    .horizon
-                    .clock
-                    .sighting(document.arrived, hearing.now);
+                let sighting = review.horizon.clock.sighting(document.arrived, review.now);
                 self.sightings.insert((*id).clone(), sighting);
             }
         }
@@ -176,30 +176,30 @@ impl Judge {
 
     fn go_through(
         &mut self,
-        docket: &mut Docket,
-        hearing: Hearing,
+        review_list: &mut ReviewList,
+        review: Review,
         may_judge: bool,
     ) -> Vec<InForce> {
         let (area, ties) = (self.area.clone(), self.ties.clone());
         let reader = Reader {
             area: &area,
             ties: &ties,
-            arrivals: docket.arrivals,
+            arrivals: review_list.arrivals,
             misfit: None,
         };
         let (mut whole, mut states) = (std::mem::take(&mut self.whole), Vec::new());
-        let is_new_model = whole.follow(docket, reader);
-        docket.may_relent |= is_new_model;
-        self.switches.follow(docket);
+        let is_new_model = whole.follow(review_list, reader);
+        review_list.may_relent |= is_new_model;
+        self.switches.follow(review_list);
         if is_new_model {
-            self.read_rows(docket, &whole.set, hearing);
-            states.push(self.state(docket, reader, &whole.set));
+            self.read_rows(review_list, &whole.set, review);
+            states.push(self.state(review_list, reader, &whole.set));
         }
-        docket.may_judge = may_judge;
+        review_list.may_judge = may_judge;
         let area_of = |it: &Whole| it.set.value.as_ref().ok().map(|it| it.area.clone());
         let mut last = area_of(&whole);
-        whole.judge(docket, reader, &mut |whole, docket| {
-            docket.may_relent = true;
+        whole.judge(review_list, reader, &mut |whole, review_list| {
+            review_list.may_relent = true;
             let Some(area) = area_of(whole) else { return };
             let before = last.replace(area.clone());
             // A list that the next one replaces at once leaves nothing behind.
@@ -207,49 +207,56 @@ impl Judge {
                 return;
             }
             if before.is_none_or(|it| !Arc::ptr_eq(&it.devices, &area.devices)) {
-                self.read_rows(docket, &whole.set, hearing);
+                self.read_rows(review_list, &whole.set, review);
             }
-            states.push(self.state(docket, reader, &whole.set));
+            states.push(self.state(review_list, reader, &whole.set));
         });
-        self.forecasts.follow(docket);
-        self.forecasts.judge_late(docket, reader, &whole.set);
-        self.switches.judge(docket, &ties);
-        self.read_rows(docket, &whole.set, hearing);
-        states.push(self.state(docket, reader, &whole.set));
+        self.forecasts.follow(review_list);
+        self.forecasts.judge_late(review_list, reader, &whole.set);
+        self.switches.judge(review_list, &ties);
+        self.read_rows(review_list, &whole.set, review);
+        states.push(self.state(review_list, reader, &whole.set));
         self.whole = whole;
         states
     }
 
-    fn read_rows(&mut self, docket: &mut Docket, set: &Snapshot<Inputs>, hearing: Hearing) {
+    fn read_rows(&mut self, review_list: &mut ReviewList, set: &Snapshot<Inputs>, review: Review) {
         let inputs = set.value.as_deref().ok();
-        self.meter.update(docket, inputs, hearing.is_metered);
+        self.meter.update(review_list, inputs, review.is_metered);
         if let Some(inputs) = inputs {
-            self.charges = self.charges.update(docket, inputs);
+            self.charges = self.charges.update(review_list, inputs);
         }
     }
 
-    fn state(&mut self, docket: &Docket, reader: Reader, set: &Snapshot<Inputs>) -> InForce {
+    fn state(
+        &mut self,
+        review_list: &ReviewList,
+        reader: Reader,
+        set: &Snapshot<Inputs>,
+    ) -> InForce {
         let inputs = set.value.as_deref().ok();
-        self.forecasts.follow(docket);
-        let forecasts = self.forecasts.issues(docket, inputs);
+        self.forecasts.follow(review_list);
+        let forecasts = self.forecasts.issues(review_list, inputs);
         let whole = set.files.keys().filter(|it| *it != FORECAST);
-        let whole = whole.filter_map(|it| Some((&docket.highest(it)?.id, None)));
+        let whole = whole.filter_map(|it| Some((&review_list.highest(it)?.id, None)));
         let used = whole.chain(forecasts.iter().map(|it| (&it.id, Some(it.periods()))));
         let used = used.map(|(id, periods)| Used {
             id: id.clone(),
             periods,
         });
-        let meter = self.meter.latest(docket, inputs);
+        let meter = self.meter.latest(review_list, inputs);
         let charge = self.charges.used().map(|it| it.sighting);
         let sightings = [
             (
                 FORECAST,
-                docket.highest(FORECAST).map(|it| docket.sighting(it)),
+                review_list
+                    .highest(FORECAST)
+                    .map(|it| review_list.sighting(it)),
             ),
-            (METER, meter.map(|it| docket.sighting(it))),
+            (METER, meter.map(|it| review_list.sighting(it))),
             (
                 CHARGE,
-                charge.min_by_key(|it| self.horizon.clock.age(it, docket.now)),
+                charge.min_by_key(|it| self.horizon.clock.age(it, review_list.now)),
             ),
         ];
         let set = self
@@ -298,26 +305,26 @@ impl Judge {
     }
 
     /// Whether higher revisions make up for whatever it may have meant to say.
-    fn is_passed(&self, docket: &Docket, document: &Document) -> bool {
+    fn is_passed(&self, review_list: &ReviewList, document: &Document) -> bool {
         match &*document.id.name.file {
             TIE_SWITCHES => self.switches.is_passed(document, &self.ties),
-            _ => docket.is_passed(document),
+            _ => review_list.is_passed(document),
         }
     }
 
     fn refusals(
         &self,
-        docket: &Docket,
-        hearing: Hearing,
+        review_list: &ReviewList,
+        review: Review,
         first: Option<&First>,
     ) -> BTreeMap<String, String> {
-        let mut refused = hearing.strays.clone();
+        let mut refused = review.strays.clone();
         refused.extend(first.into_iter().flat_map(|it| it.doubts.clone()));
-        for (file, documents) in docket.by_file.iter().filter(|it| self.reads(it.0)) {
+        for (file, documents) in review_list.by_file.iter().filter(|it| self.reads(it.0)) {
             for document in documents {
                 let name = &document.id.name;
-                let cause = match docket.verdict(document) {
-                    _ if docket.disputed.contains(name) => format!(
+                let cause = match review_list.verdict(document) {
+                    _ if review_list.disputed.contains(name) => format!(
                         "{name} came with two different contents: deliver it again, with a higher revision"
                     ),
                     // Without a model, all the files are refused for the fault of one.
@@ -328,7 +335,7 @@ impl Judge {
                     }
                     _ => continue,
                 };
-                if !self.is_passed(docket, document) {
+                if !self.is_passed(review_list, document) {
                     refused.insert((*file).into(), cause);
                 }
             }
@@ -336,7 +343,7 @@ impl Judge {
         refused
     }
 
-    fn find_spent(&self, docket: &Docket, state: &InForce) -> Vec<Id> {
+    fn find_spent(&self, review_list: &ReviewList, state: &InForce) -> Vec<Id> {
         let inputs = state.value.as_deref().ok();
         let mut used = BTreeSet::from_iter(state.used.iter().map(|it| &it.id));
         used.extend(
@@ -345,20 +352,23 @@ impl Judge {
                 .map(|it| &it.id)
                 .chain(self.switches.used()),
         );
-        used.extend(self.meter.latest(docket, inputs).map(|it| &it.id));
-        let highest = docket.by_file.keys().filter_map(|it| docket.highest(it));
+        used.extend(self.meter.latest(review_list, inputs).map(|it| &it.id));
+        let highest = review_list
+            .by_file
+            .keys()
+            .filter_map(|it| review_list.highest(it));
         used.extend(highest.map(|it| &it.id));
         // Until then it isn't known which readings are in the future, or which are a store's.
         let knows_all = self.horizon.cycle.is_some() && inputs.is_some();
         let mut spent = Vec::new();
-        for (file, documents) in &docket.by_file {
+        for (file, documents) in &review_list.by_file {
             let may_judge = knows_all || !AGEING.contains(file);
             let mut others = Vec::new();
             for document in documents.iter().filter(|it| !used.contains(&it.id)) {
-                let is_spent = match docket.verdict(document) {
+                let is_spent = match review_list.verdict(document) {
                     Some(Verdict::Accepted) => may_judge,
                     Some(Verdict::Replaced) => true,
-                    _ => may_judge && self.is_passed(docket, document),
+                    _ => may_judge && self.is_passed(review_list, document),
                 };
                 if is_spent { &mut spent } else { &mut others }.push(document.id.clone());
             }
@@ -369,7 +379,7 @@ impl Judge {
             };
             spent.extend(others.drain(..others.len().saturating_sub(most)));
         }
-        let unread = docket
+        let unread = review_list
             .by_file
             .iter()
             .filter(|it| inputs.is_some() && !self.reads(it.0));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use agent::MeterRows;
 use documents::{Document, Id, Revision};
 
-use super::docket::{Docket, Verdict, revision};
+use super::review_list::{ReviewList, Verdict, revision};
 use super::{Inputs, METER, check_spare, keyed};
 
 pub const COLUMNS: [&str; 3] = ["time", "p_mw", "q_mvar"];
@@ -31,22 +31,28 @@ impl Meter {
     /// `is_replaced` says whether higher revisions have had all of those dates.
     pub fn update(
         &mut self,
-        docket: &mut Docket,
+        review_list: &mut ReviewList,
         inputs: Option<&Inputs>,
         is_replaced: &dyn Fn(Revision, &MeterRows) -> bool,
     ) {
         let mut known = std::mem::take(&mut self.rows);
-        for document in docket.accepted(METER) {
+        for document in review_list.accepted(METER) {
             let read = || parse(&document.bytes).unwrap_or_default().into();
             let rows = known.remove(&document.id).unwrap_or_else(read);
             self.rows.insert(document.id.clone(), rows);
         }
-        for document in docket.unjudged(METER) {
+        for document in review_list.unjudged(METER) {
             let is_first = revision(document) == Revision::FIRST;
-            let admit = |rows| match is_first && docket.arrivals.known.cycle.is_none() {
+            let admit = |rows| match is_first && review_list.arrivals.known.cycle.is_none() {
                 // An area may start before its meter does. The rows are judged again before one is declared.
-                true => docket.arrivals.admit_size(&rows, inputs).map(|()| rows),
-                false => docket.arrivals.admit_meter(&rows, inputs).map(|()| rows),
+                true => review_list
+                    .arrivals
+                    .admit_size(&rows, inputs)
+                    .map(|()| rows),
+                false => review_list
+                    .arrivals
+                    .admit_meter(&rows, inputs)
+                    .map(|()| rows),
             };
             // The gateway of 0.5.0 marked its files by such a column.
             let checked = check_spare(document, &COLUMNS).or_else(|it| {
@@ -65,15 +71,19 @@ impl Meter {
                     Verdict::Accepted
                 }
             };
-            docket.rule(document, verdict);
+            review_list.rule(document, verdict);
         }
     }
 
     /// The one with the latest reading that is not in the future. Where cycles are ahead of the clock a
     /// reading may be too, but it must not hide the present one of a higher revision.
-    pub fn latest<'a>(&self, docket: &Docket<'a>, inputs: Option<&Inputs>) -> Option<&'a Document> {
-        let (arrivals, mut has_present, mut latest) = (docket.arrivals, false, None);
-        for document in docket.of(METER).rev() {
+    pub fn latest<'a>(
+        &self,
+        review_list: &ReviewList<'a>,
+        inputs: Option<&Inputs>,
+    ) -> Option<&'a Document> {
+        let (arrivals, mut has_present, mut latest) = (review_list.arrivals, false, None);
+        for document in review_list.of(METER).rev() {
             let Some(rows) = self.rows.get(&document.id) else {
                 continue;
             };

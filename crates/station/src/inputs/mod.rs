@@ -5,7 +5,6 @@
 
 mod arrival;
 pub mod charge;
-mod docket;
 mod forecasts;
 mod judge;
 mod lists;
@@ -13,6 +12,7 @@ pub mod meter;
 mod model;
 mod offline;
 mod plain;
+mod review_list;
 mod succession;
 pub mod ties;
 mod whole;
@@ -29,13 +29,13 @@ use jiff::Timestamp;
 
 pub use arrival::{Horizon, NO_CYCLE, Reading};
 use charge::Charges;
-pub use docket::{First, Verdict};
 pub use forecasts::Issue;
-pub use judge::{Hearing, Judge};
+pub use judge::{Judge, Review};
 pub use lists::with_lists;
 pub use model::{Inputs, area_files};
 pub use offline::{read_area, read_files, read_in_force};
 pub use plain::files_in_force;
+pub use review_list::{First, Verdict};
 pub use ties::Switch;
 
 use super::clock::Sighting;

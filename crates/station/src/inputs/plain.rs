@@ -7,8 +7,8 @@ use grid::AreaFiles;
 use grid::table::Cell;
 
 use super::{
-    CHARGE, FORECAST, First, Hearing, Horizon, Judge, METER, TIE_SWITCHES, charge, forecasts,
-    table, ties,
+    CHARGE, FORECAST, First, Horizon, Judge, METER, Review, TIE_SWITCHES, charge, forecasts, table,
+    ties,
 };
 use crate::clock::Now;
 
@@ -21,7 +21,7 @@ pub fn files_in_force(holdings: &Holdings) -> Result<Files, String> {
     let area = grid::Settings::parse(&settings.bytes)
         .map_err(|it| it.to_string())?
         .id;
-    let states = Judge::new(&area, &[]).hear(Hearing {
+    let states = Judge::new(&area, &[]).hear(Review {
         holdings,
         first: &First::default(),
         unkept: &[],
@@ -32,7 +32,7 @@ pub fn files_in_force(holdings: &Holdings) -> Result<Files, String> {
         may_judge: false,
         is_metered: &|_, _| false,
     });
-    let state = states.last().expect("a first hearing gives one");
+    let state = states.last().expect("a first review gives one");
     if let Some(Id { name, .. }) = holdings.lost().next() {
         return Err(format!("{name}: its copy in `kept` is damaged or gone"));
     }

@@ -9,7 +9,7 @@ use grid::table::{Cell, Table};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::docket::{Docket, Verdict, revision};
+use super::review_list::{ReviewList, Verdict, revision};
 use super::{TIE_SWITCHES, check_spare, keyed, table};
 
 const COLUMNS: [&str; 3] = ["time", "tie", "feeder"];
@@ -71,9 +71,9 @@ fn is_among(ties: &[Tie], id: &str) -> bool {
 pub struct Switches(BTreeMap<Id, Arc<[Switch]>>);
 
 impl Switches {
-    pub fn follow(&mut self, docket: &Docket) {
+    pub fn follow(&mut self, review_list: &ReviewList) {
         let mut known = std::mem::take(&mut self.0);
-        for document in docket.accepted(TIE_SWITCHES) {
+        for document in review_list.accepted(TIE_SWITCHES) {
             // It may name a tie that has since left the config file.
             let read = || parse(&document.bytes, |_| true).unwrap_or_default().into();
             let rows = known.remove(&document.id).unwrap_or_else(read);
@@ -81,12 +81,12 @@ impl Switches {
         }
     }
 
-    pub fn judge(&mut self, docket: &mut Docket, ties: &[Tie]) {
-        for document in docket.unjudged(TIE_SWITCHES) {
+    pub fn judge(&mut self, review_list: &mut ReviewList, ties: &[Tie]) {
+        for document in review_list.unjudged(TIE_SWITCHES) {
             let rows = check_spare(document, &COLUMNS)
                 .and_then(|()| parse(&document.bytes, |id| is_among(ties, id)));
             let rows = rows.map_err(|it| it.to_string());
-            let rows = rows.and_then(|it| docket.arrivals.admit_switches(&it).map(|()| it));
+            let rows = rows.and_then(|it| review_list.arrivals.admit_switches(&it).map(|()| it));
             let verdict = match rows {
                 Err(cause) => Verdict::Refused(cause),
                 Ok(_) if self.is_passed(document, ties) => Verdict::Replaced,
@@ -95,7 +95,7 @@ impl Switches {
                     Verdict::Accepted
                 }
             };
-            docket.rule(document, verdict);
+            review_list.rule(document, verdict);
         }
     }
 

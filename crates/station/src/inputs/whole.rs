@@ -6,8 +6,8 @@ use std::sync::Arc;
 use documents::{Document, Files, Snapshot};
 use grid::AreaFiles;
 
-use super::docket::{Docket, Verdict, revision};
 use super::model::Reader;
+use super::review_list::{ReviewList, Verdict, revision};
 use super::{FIXED_NAMES, FORECAST, Inputs, OUTAGES, SWITCHING, is_noted};
 
 /// One document of each file.
@@ -35,9 +35,9 @@ impl Default for Whole {
     }
 }
 
-fn highest<'a>(docket: &Docket<'a>) -> Choice<'a> {
-    let files = docket.by_file.keys().filter(|it| is_noted(it));
-    (files.filter_map(|file| Some((*file, docket.highest(file)?)))).collect()
+fn highest<'a>(review_list: &ReviewList<'a>) -> Choice<'a> {
+    let files = review_list.by_file.keys().filter(|it| is_noted(it));
+    (files.filter_map(|file| Some((*file, review_list.highest(file)?)))).collect()
 }
 
 impl Whole {
@@ -54,8 +54,8 @@ impl Whole {
     }
 
     /// Puts the accepted documents in force, whichever copy judged them. Returns whether that is news.
-    pub fn follow(&mut self, docket: &Docket, reader: Reader) -> bool {
-        let files = self.files(&highest(docket));
+    pub fn follow(&mut self, review_list: &ReviewList, reader: Reader) -> bool {
+        let files = self.files(&highest(review_list));
         if self.accepted.as_ref() == Some(&files) {
             return false;
         }
@@ -80,43 +80,56 @@ impl Whole {
     /// Judges the open documents, each file's in order of revision. `taken` sees each set that comes into force.
     pub fn judge(
         &mut self,
-        docket: &mut Docket,
+        review_list: &mut ReviewList,
         reader: Reader,
-        taken: &mut dyn FnMut(&Self, &mut Docket),
+        taken: &mut dyn FnMut(&Self, &mut ReviewList),
     ) {
-        let is_due = |file: &&str| is_noted(file) && !docket.unjudged(file).is_empty();
-        if !docket.by_file.keys().any(is_due) || self.must_wait(docket) {
+        let is_due = |file: &&str| is_noted(file) && !review_list.unjudged(file).is_empty();
+        if !review_list.by_file.keys().any(is_due) || self.must_wait(review_list) {
             return;
         }
-        let mut round =
-            |own: &mut Self, docket: &mut Docket, offer: &dyn Fn(usize) -> Option<usize>| {
-                if own.offer(docket, reader, offer) {
-                    taken(own, docket);
-                }
-            };
+        let mut round = |own: &mut Self,
+                         review_list: &mut ReviewList,
+                         offer: &dyn Fn(usize) -> Option<usize>| {
+            if own.offer(review_list, reader, offer) {
+                taken(own, review_list);
+            }
+        };
         if self.set.value.is_err() {
-            round(self, docket, &|_| Some(0));
+            round(self, review_list, &|_| Some(0));
         }
         if self.set.value.is_err() {
-            round(self, docket, &|length| Some(length - 1));
+            round(self, review_list, &|length| Some(length - 1));
         }
         // Nothing orders two files' revisions, but their last ones are meant for each other.
-        let most = |docket: &Docket| queues(docket).values().map(Vec::len).max().unwrap_or(0);
+        let most = |review_list: &ReviewList| {
+            queues(review_list)
+                .values()
+                .map(Vec::len)
+                .max()
+                .unwrap_or(0)
+        };
         let has_model = self.set.value.is_ok();
-        for behind in (0..most(docket)).rev().filter(|_| has_model) {
-            round(self, docket, &|length| length.checked_sub(behind + 1));
+        for behind in (0..most(review_list)).rev().filter(|_| has_model) {
+            round(self, review_list, &|length| length.checked_sub(behind + 1));
         }
         // Unless a last one is bad, and the one before it fits another file's.
-        for behind in (1..most(docket)).filter(|_| has_model) {
-            if queues(docket).len() > 1 {
-                round(self, docket, &|length| {
+        for behind in (1..most(review_list)).filter(|_| has_model) {
+            if queues(review_list).len() > 1 {
+                round(self, review_list, &|length| {
                     Some(length.saturating_sub(behind + 1))
                 });
             }
         }
-        for file in Vec::from_iter(docket.by_file.keys().copied().filter(|it| is_noted(it))) {
-            for document in docket.open(file) {
-                let verdict = match docket.is_passed(document) {
+        for file in Vec::from_iter(
+            review_list
+                .by_file
+                .keys()
+                .copied()
+                .filter(|it| is_noted(it)),
+        ) {
+            for document in review_list.open(file) {
+                let verdict = match review_list.is_passed(document) {
                     true if file == FORECAST => continue,
                     true => Verdict::Replaced,
                     false => match &self.set.value {
@@ -126,11 +139,11 @@ impl Whole {
                         _ => Verdict::Unread,
                     },
                 };
-                if docket
+                if review_list
                     .verdict(document)
                     .is_none_or(|it| *it == Verdict::Unread)
                 {
-                    docket.rule(document, verdict);
+                    review_list.rule(document, verdict);
                 }
             }
         }
@@ -138,24 +151,26 @@ impl Whole {
 
     /// A forecast can't be judged without the cycle. A new model must not overtake it meanwhile, or it
     /// would be taken to be in that model's units.
-    pub fn must_wait(&self, docket: &Docket) -> bool {
+    pub fn must_wait(&self, review_list: &ReviewList) -> bool {
         let is_model = |file: &&str| ![FORECAST, SWITCHING, OUTAGES].contains(file);
         let has_both = |it: BTreeMap<_, _>| it.contains_key(FORECAST) && it.keys().any(is_model);
-        docket.arrivals.known.cycle.is_none() && self.set.value.is_ok() && has_both(queues(docket))
+        review_list.arrivals.known.cycle.is_none()
+            && self.set.value.is_ok()
+            && has_both(queues(review_list))
     }
 
     /// Judges one document of each file together. `pick` gives its place in a queue of some length.
     /// Returns whether any came into force.
     fn offer(
         &mut self,
-        docket: &mut Docket,
+        review_list: &mut ReviewList,
         reader: Reader,
         pick: &dyn Fn(usize) -> Option<usize>,
     ) -> bool {
-        let picked = queues(docket).into_iter();
+        let picked = queues(review_list).into_iter();
         let picked = picked.filter_map(|(file, queue)| Some((file, queue[pick(queue.len())?])));
         let mut new = Choice::from_iter(picked);
-        let mut chosen = highest(docket);
+        let mut chosen = highest(review_list);
         let before = self.files(&chosen);
         chosen.extend(&new);
         let mut offered = self.files(&chosen);
@@ -173,7 +188,10 @@ impl Whole {
             misfit: misfit.as_deref(),
             ..reader
         };
-        let is_fresh = |file: &str| new.get(file).is_some_and(|it| docket.verdict(it).is_none());
+        let is_fresh = |file: &str| {
+            new.get(file)
+                .is_some_and(|it| review_list.verdict(it).is_none())
+        };
         let mut set = documents::accept(&reader, &offered, is_fresh, &self.set);
         let refused = std::mem::take(&mut set.refused);
         if let Ok(inputs) = &set.value {
@@ -185,9 +203,9 @@ impl Whole {
                 None if set.files.contains_key(file) => Verdict::Accepted,
                 None => Verdict::Unread,
             };
-            docket.rule(document, verdict);
+            review_list.rule(document, verdict);
         }
-        let files = self.files(&highest(docket));
+        let files = self.files(&highest(review_list));
         let is_news = files != before;
         if is_news || set.value.is_err() {
             (self.set, self.accepted) = (set, Some(files));
@@ -197,12 +215,15 @@ impl Whole {
 }
 
 /// By file, the open documents above the one that stands, in rising revision.
-fn queues<'a>(docket: &Docket<'a>) -> BTreeMap<&'a str, Vec<&'a Document>> {
+fn queues<'a>(review_list: &ReviewList<'a>) -> BTreeMap<&'a str, Vec<&'a Document>> {
     let queue = |file: &&'a str| {
-        let (mut open, stands) = (docket.open(file), docket.highest(file).map(revision));
+        let (mut open, stands) = (
+            review_list.open(file),
+            review_list.highest(file).map(revision),
+        );
         open.retain(|it| Some(revision(it)) > stands);
         (!open.is_empty()).then_some((*file, open))
     };
-    let files = docket.by_file.keys().filter(|it| is_noted(it));
+    let files = review_list.by_file.keys().filter(|it| is_noted(it));
     files.filter_map(queue).collect()
 }

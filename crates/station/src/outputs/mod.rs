@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use summary::ScheduleId;
 
 use rows::Rows;
-pub use told::Told;
+pub use told::PeriodRows;
 pub use writing::{DayFiles, Writing, Written};
 
 use super::record::Schedule;

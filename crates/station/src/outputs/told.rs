@@ -17,9 +17,9 @@ const LAST_DIGIT: f64 = 1.5e-9;
 
 /// By device, in MW and Mvar: the plain output, and those for the band's two ends.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-pub struct Told(BTreeMap<String, [[f64; 2]; 3]>);
+pub struct PeriodRows(BTreeMap<String, [[f64; 2]; 3]>);
 
-impl Told {
+impl PeriodRows {
     pub fn by(output: &Output) -> Option<Self> {
         let rows = output
             .devices

@@ -16,7 +16,7 @@ pub struct Writing {
     pub writer: Option<(u64, bool)>,
     /// A copy with a foreign record names none. Its disk may be a clone, or the registry may use that number again.
     pub is_disowned: bool,
-    /// The clock to seal changed files by, if the account goes by one.
+    /// The clock to timestamp changed files by, if the account goes by one.
     pub clock: Option<Clock>,
 }
 

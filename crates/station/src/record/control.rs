@@ -9,7 +9,7 @@ const MOST_GATEWAYS: usize = 16;
 
 /// The gateways that carry outputs. It has none until one has had a master.
 ///
-/// The registry witnesses it, so it outlasts the disk. The greater of two is the later.
+/// The registry notes it, so it outlasts the disk. The greater of two is the later.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Carriers {
     incarnation: u64,

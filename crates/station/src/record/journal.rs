@@ -62,7 +62,7 @@ impl Journal {
     }
 
     /// The last line of each write.
-    fn seal(&self) -> Option<Line> {
+    fn closing_line(&self) -> Option<Line> {
         let is_needed = self.boot.is_some() && self.folder.join(FILE).exists();
         is_needed.then(|| Line::Written(SystemTime::now()))
     }
@@ -139,7 +139,7 @@ impl Journal {
             Entry::MeterSamples(..) => true,
             _ => false,
         });
-        let added = Vec::from_iter(lines(entries).into_iter().chain(self.seal()));
+        let added = Vec::from_iter(lines(entries).into_iter().chain(self.closing_line()));
         if let Some((mut log, first)) = self.log.take()
             && log.length() < 2 * first + GROWTH_BYTES
             && log.append_unsynced(disk, &added).is_ok()
@@ -152,7 +152,9 @@ impl Journal {
         all.extend(lines(record.entries()));
         let mut log = Log::create(disk, FILE, FORMAT, &all, 0)
             .inspect_err(|_| drop(disk.rename(FILE, BEHIND)))?;
-        let last = [Line::Made(self.made(FILE))].into_iter().chain(self.seal());
+        let last = [Line::Made(self.made(FILE))]
+            .into_iter()
+            .chain(self.closing_line());
         log.append_unsynced(disk, &Vec::from_iter(last))?;
         for name in earlier::FILES.into_iter().chain([BEHIND]) {
             disk.remove(name).ok();

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use disk::Disk;
-use proofs::archive::Private;
+use proofs::archive::PrivateProof;
 use proofs::store::{PROOFS, decode_proof, is_proof};
 
 use super::Refusals;
@@ -24,7 +24,7 @@ pub fn awaited_lists(disk: &dyn Disk, config: &Config) -> Option<Refusals> {
     let dated = |path: String| Some((config.state.join(&path).metadata().ok()?, path));
     let proofs = names.filter_map(|it| dated(format!("{PROOFS}/{it}")));
     let (file, path) = proofs.max_by_key(|it| (it.0.modified().ok(), it.1.clone()))?;
-    let proof = Private::decode(&path, &decode_proof(&disk.read(&path).ok()??)?).ok()?;
+    let proof = PrivateProof::decode(&path, &decode_proof(&disk.read(&path).ok()??)?).ok()?;
     let had = match proof.origin.map(|it| it.conditions) {
         // Each tie's branch is among these.
         Some(it) => [

@@ -41,7 +41,7 @@ pub use wiring::Wiring;
 
 use super::clock::Clock;
 use super::inputs::Switch;
-use super::outputs::Told;
+use super::outputs::PeriodRows;
 use super::telecontrol::Points;
 
 /// By tie: its last revision, when the area first heard of that, and its feeder.
@@ -81,7 +81,7 @@ pub struct Record {
     /// Oldest first. A gate closes ahead of its period, so the orders before the newest run on.
     pub orders: Vec<Arc<Orders>>,
     /// The rows that stand for each live period.
-    pub told: BTreeMap<Timestamp, Arc<Told>>,
+    pub told: BTreeMap<Timestamp, Arc<PeriodRows>>,
     pub account: Account,
     /// Until when outputs may have been made by a wrong clock, and so for another time left.
     pub mistimed_until: Timestamp,
@@ -122,7 +122,7 @@ pub enum Entry {
     Orders(Arc<Orders>),
     /// Drops the orders and rows of earlier periods.
     Ended(Timestamp),
-    Told(Timestamp, Option<Arc<Told>>),
+    PeriodRows(Timestamp, Option<Arc<PeriodRows>>),
     /// For the rest of the period that begins at `start`.
     Booked {
         start: Timestamp,
@@ -220,8 +220,8 @@ impl Record {
                 self.orders.retain(|it| it.start >= start);
                 self.told = self.told.split_off(&start);
             }
-            Entry::Told(start, Some(rows)) => drop(self.told.insert(start, rows)),
-            Entry::Told(start, None) => drop(self.told.remove(&start)),
+            Entry::PeriodRows(start, Some(rows)) => drop(self.told.insert(start, rows)),
+            Entry::PeriodRows(start, None) => drop(self.told.remove(&start)),
             Entry::Booked { start, from, gains } => self.account.book(start, from, gains),
             Entry::Gaps(gaps) => self.account.gaps = gaps,
             Entry::Mistimed(until) => self.mistimed_until = until,
@@ -294,7 +294,7 @@ impl Record {
         entries.extend(self.proved.clone().map(Entry::Proved));
         entries.extend(self.orders.iter().cloned().map(Entry::Orders));
         let told = self.told.iter();
-        entries.extend(told.map(|(start, rows)| Entry::Told(*start, Some(rows.clone()))));
+        entries.extend(told.map(|(start, rows)| Entry::PeriodRows(*start, Some(rows.clone()))));
         entries.extend(self.account.entries().chain(self.recall.entries()));
         entries.extend(self.control.map(Entry::Control));
         entries.extend(self.active.map(Entry::Active));

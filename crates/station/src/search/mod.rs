@@ -21,7 +21,7 @@ use first::{Grade, Unheld};
 pub use rest::Rest;
 pub use verify::{Checked, verify};
 
-use super::outputs::{Output, Told};
+use super::outputs::{Output, PeriodRows};
 use super::record::{Duty, Orders};
 use crate::Alarm;
 
@@ -166,7 +166,7 @@ pub struct Search {
     pub standing: Option<First>,
     pub must_stay: bool,
     /// What an earlier process left, which counts as standing if nothing else does.
-    pub inherited: Option<Arc<Told>>,
+    pub inherited: Option<Arc<PeriodRows>>,
     /// The [rough](Decision::rough) outputs for this same input, which start with the standing ones.
     pub rough: Option<Arc<[Vec<Complex>]>>,
     /// A search for the whole day ends once nothing holds this.

@@ -27,7 +27,7 @@ pub struct Booking {
     pub is_followed: bool,
     is_stuck: bool,
     /// Since when the files that it found are known to have stood.
-    pub sealed: Option<Moment>,
+    pub timestamped: Option<Moment>,
     /// When the files were first written.
     first_written: Option<Duration>,
     /// When it learnt that another process may have run the area since, until that gap has been booked.
@@ -43,7 +43,7 @@ impl Booking {
             are_files_known,
             is_followed,
             is_stuck: false,
-            sealed: None,
+            timestamped: None,
             first_written: None,
             took_over: None,
             booked: None,
@@ -117,14 +117,14 @@ impl State {
     /// The API and the gateways gave a hold meanwhile, so the plant may have followed either.
     fn book_stop(&mut self, until: Timestamp) {
         let (booking, now) = (&self.booking, self.moment());
-        let Some((sealed, since)) = booking.sealed.zip(self.record.until) else {
+        let Some((timestamped, since)) = booking.timestamped.zip(self.record.until) else {
             return;
         };
         let is_alone = booking.took_over.is_none() && booking.is_followed;
         let have_stood = booking.are_files_known
-            && (sealed.time()..until).contains(&since)
+            && (timestamped.time()..until).contains(&since)
             && now.clock.is_told()
-            && now.missed_since(sealed).abs() <= WRONG;
+            && now.missed_since(timestamped).abs() <= WRONG;
         if !(is_alone && have_stood) {
             return;
         }
@@ -227,7 +227,7 @@ impl State {
     /// Says that the record has every change so far.
     pub(super) fn heartbeat(&mut self, is_tick: bool) {
         let is_known = self.booking.are_files_known
-            && !self.desk.is_changing()
+            && !self.output_writer.is_changing()
             && self.booking.is_followed
             && !self.booking.is_stuck;
         let is_due = is_tick || !self.saving.waiting.is_empty() && self.saving.under_way.is_none();
@@ -245,7 +245,7 @@ impl State {
         if self.record.until.is_none() {
             self.note(Entry::Until(Some(Timestamp::MIN)));
         }
-        if let Some(output) = self.desk.now.clone()
+        if let Some(output) = self.output_writer.now.clone()
             && let Some(gains) = &output.gains
         {
             self.book_rest(output.start, output.start, gains.clone());
@@ -283,7 +283,7 @@ impl State {
             let is_inherited =
                 self.booking.first_written.is_none() && self.steering.found.contains(&start);
             if start >= running && !is_inherited {
-                let gains = self.or_unordered(self.desk.gains(start), start);
+                let gains = self.or_unordered(self.output_writer.gains(start), start);
                 if self.book_rest(start, time, gains) {
                     self.timing.dated_since.get_or_insert(time);
                 }

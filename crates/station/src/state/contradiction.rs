@@ -241,12 +241,12 @@ impl State {
     fn note_spell(&self, spells: &mut VecDeque<Spell>) -> Option<()> {
         let (heard, now) = (self.heard.as_ref()?, self.time());
         let start = period_at(now, heard.start);
-        let course = self
+        let execution = self
             .steering
             .current()
             .iter()
             .find(|it| it.orders.start == start);
-        let output = course.map_or(Some(None), |it| {
+        let output = execution.map_or(Some(None), |it| {
             Some(Some(it.decision.as_ref()?.output.clone()))
         })?;
         let setting = Setting {

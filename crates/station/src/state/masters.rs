@@ -98,17 +98,17 @@ impl State {
 
     pub(super) fn review_masters(&mut self) {
         let is_booking = self.is_booking();
-        let witnessed = &mut self.witness.note.carriers;
-        match self.record.carriers.cmp(witnessed) {
-            Ordering::Greater => witnessed.clone_from(&self.record.carriers),
+        let noted = &mut self.note_check.note.carriers;
+        match self.record.carriers.cmp(noted) {
+            Ordering::Greater => noted.clone_from(&self.record.carriers),
             Ordering::Less if is_booking => {
-                let later = witnessed.clone();
+                let later = noted.clone();
                 self.note(Entry::Carriers(later));
             }
             _ => {}
         }
         if !is_booking || self.record.carriers.is_empty() {
-            self.switchyard.masters = None;
+            self.point_overlay.masters = None;
             return;
         }
         let (now, linked_at) = (self.time(), self.contact().linked_at);
@@ -127,7 +127,7 @@ impl State {
     }
 
     fn contact(&mut self) -> &mut Contact {
-        self.switchyard.masters.get_or_insert(Contact {
+        self.point_overlay.masters.get_or_insert(Contact {
             // Some gateway may have one, and is given time to say so.
             linked_at: self.now.steady,
             heard_at: None,

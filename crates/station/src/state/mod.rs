@@ -7,15 +7,17 @@
 mod booking;
 mod confirming;
 mod contradiction;
-mod course;
-mod desk;
 mod device_ids;
+mod execution;
 mod masters;
 mod messages;
 mod note;
+mod note_check;
 mod outlook;
+mod output_writer;
 mod overlaps;
 mod pins;
+mod point_overlay;
 mod report;
 mod role;
 mod samples;
@@ -23,10 +25,8 @@ mod steering;
 mod stores;
 mod study;
 mod switches;
-mod switchyard;
 mod tie_points;
 mod time;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::mem::take;
@@ -39,16 +39,16 @@ use jiff::Timestamp;
 use summary::Digest;
 
 pub use contradiction::drift_mva;
-pub use course::PATIENCE;
+pub use execution::PATIENCE;
 pub use messages::{Command, Event, Job};
 pub use note::Note;
+pub use note_check::NoteCitations;
 pub use report::Report;
 pub use switches::Sending;
-pub use witness::Testimony;
 
 use super::clock::{Moment, Now};
 use super::inputs::{AGEING, Current, Horizon};
-use super::outputs::{Output, Told};
+use super::outputs::{Output, PeriodRows};
 use super::past::Past;
 use super::record::{Entry, Record};
 use super::search::Checked;
@@ -66,10 +66,10 @@ pub struct Start {
     /// Whether it is one of two copies.
     pub is_paired: bool,
     /// The rows in the output files, and the hold that would withdraw those files.
-    pub told: BTreeMap<Timestamp, Told>,
+    pub told: BTreeMap<Timestamp, PeriodRows>,
     pub withdrawal: Option<Output>,
     /// Since when they are known to have stood.
-    pub sealed: Option<Moment>,
+    pub timestamped: Option<Moment>,
     /// The incarnation that they name.
     pub named: Option<u64>,
     /// The inputs that had been accepted, and then each state that they have gone through since.
@@ -82,14 +82,14 @@ pub struct State {
     commands: Vec<Command>,
     /// Rises whenever a case might come out differently.
     basis: u64,
-    /// When the first such change came that the courses have yet to see.
+    /// When the first such change came that the executions have yet to see.
     changed_at: Option<Duration>,
     /// The basis that the agent was last told of.
     announced: u64,
     next_tick: Duration,
 
     revision: Current,
-    witness: witness::Witness,
+    note_check: note_check::NoteCheck,
     /// The ties that the config file has changed, until the documents from the stop are judged.
     edited_ties: Vec<String>,
     /// When the devices' figures last changed.
@@ -114,9 +114,9 @@ pub struct State {
     contradiction: contradiction::Contradiction,
     /// The verification that failed last, until its result is acknowledged.
     failed: Option<Checked>,
-    desk: desk::Desk,
+    output_writer: output_writer::OutputWriter,
     switching: switches::Switching,
-    switchyard: switchyard::Switchyard,
+    point_overlay: point_overlay::PointOverlay,
     /// Why each file that was accepted is still not acted on.
     unused: BTreeMap<&'static str, String>,
     report: Report,
@@ -152,9 +152,9 @@ impl State {
             revision: start
                 .revisions
                 .first()
-                .expect("a first hearing gives one")
+                .expect("a first review gives one")
                 .clone(),
-            witness: witness::Witness::default(),
+            note_check: note_check::NoteCheck::default(),
             edited_ties: Vec::new(),
             restated_at: now.steady,
             are_fresh: [true; 3],
@@ -170,15 +170,15 @@ impl State {
             steering: steering::Steering::new(&start.record, told, start.withdrawal, now.steady),
             contradiction: Default::default(),
             failed: None,
-            desk: desk::Desk::default(),
+            output_writer: output_writer::OutputWriter::default(),
             switching: switches::Switching::of(&start.record),
-            switchyard: switchyard::Switchyard::default(),
+            point_overlay: point_overlay::PointOverlay::default(),
             unused: BTreeMap::new(),
             report: Report::default(),
             record: start.record,
             had_followed: start.past.has_followed,
         };
-        state.booking.sealed = start.sealed.filter(|_| !start.is_behind);
+        state.booking.timestamped = start.timestamped.filter(|_| !start.is_behind);
         let edited = state.edited_ties();
         if start.is_behind {
             state.note(Entry::Sheets(Vec::new()));
@@ -236,7 +236,7 @@ impl State {
         let due = self
             .steering
             .deadlines()
-            .chain(self.desk.deadline())
+            .chain(self.output_writer.deadline())
             .chain(self.role.resume_at)
             .chain(self.timing.deadline());
         let due = due
@@ -278,7 +278,7 @@ impl State {
             Event::Opened(_) => {}
             Event::StandBy(cause) => self.stand_by(cause),
             Event::Mirrored(entries) => self.mirror(entries),
-            Event::Noted(note) => self.witness.hear(note),
+            Event::Noted(note) => self.note_check.hear(note),
             Event::OthersSwitches(switches) => self.queue_switches(switches),
             Event::Proved(proved) => self.note(Entry::Proved(proved)),
             Event::TookOver(orders) => self.take_over(orders),
@@ -294,7 +294,7 @@ impl State {
             Event::Cause(search, alarm) => self.steering.take_cause(search, &alarm),
             Event::Found(search, decision) => self.steering.take_answer(search, *decision),
             Event::Written(written, at) => self.take_written(written, at),
-            Event::Drafted(drafts) => self.desk.take_drafts(drafts),
+            Event::Drafted(drafts) => self.output_writer.take_drafts(drafts),
             Event::Saved(outcome) => {
                 let saved = self.saving.under_way.take().filter(|_| outcome.is_ok());
                 self.saving.saved = saved.unwrap_or(self.saving.saved);

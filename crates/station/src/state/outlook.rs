@@ -18,8 +18,8 @@ impl State {
     /// The time when the boot clock said `came`, and all of the picture that the status lacks.
     pub fn picture(&self, came: Duration) -> (Timestamp, Picture) {
         let incarnation = self.writer();
-        let is_named = incarnation.is_some() && self.desk.named == incarnation;
-        let periods = (self.desk.standing())
+        let is_named = incarnation.is_some() && self.output_writer.named == incarnation;
+        let periods = (self.output_writer.standing())
             .filter(|it| is_named && (self.is_trial(it) || self.time() < it.start + PERIOD))
             .map(|it| self.period(it));
         let trial = self.heard.as_ref().filter(|it| !it.is_live);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use jiff::Timestamp;
 
-use super::course::Course;
+use super::execution::Execution;
 use super::{Command, Note, State};
 use crate::inputs::TIE_SWITCHES;
 use crate::record::Duty;
@@ -20,7 +20,7 @@ pub struct Report {
     pub refused: BTreeMap<String, String>,
     pub points: PointStates,
     /// What the registry should know of the inputs, while this copy is active.
-    pub to_witness: Option<Note>,
+    pub to_note: Option<Note>,
     /// Why the outputs or the journal can't be written.
     pub fault: Option<String>,
     /// The cycle and the start of a day whose files are missing for that cause.
@@ -53,7 +53,7 @@ impl State {
         let newest = decisions
             .last()
             .filter(|_| !self.steering.current().is_empty());
-        let whole = newest.filter(|it| it.is_final() && self.desk.has_day(&it.output));
+        let whole = newest.filter(|it| it.is_final() && self.output_writer.has_day(&it.output));
         let whole = whole.map(|it| (it.output.cycle, self.saving.noted));
         let written = whole
             .filter(|it| last.written.is_none_or(|last| last.0 != it.0))
@@ -77,7 +77,7 @@ impl State {
                 Some(format!("for {}, {remark}", it.output.start))
             })
         };
-        let is_held = |it: &&Course| {
+        let is_held = |it: &&Execution| {
             it.orders.duty() == Some(Duty::Watch) && it.decision.iter().any(|it| it.first.is_some())
         };
         let held = self.steering.current().iter().find(is_held).map(|it| {
@@ -127,7 +127,7 @@ impl State {
         }
 
         let failure = self
-            .desk
+            .output_writer
             .failures
             .iter()
             .chain([&self.saving.failure])
@@ -135,7 +135,10 @@ impl State {
             .next();
         let report = Report {
             points: self.points_in_force(),
-            incarnation: self.desk.named.filter(|it| Some(*it) == self.writer()),
+            incarnation: self
+                .output_writer
+                .named
+                .filter(|it| Some(*it) == self.writer()),
             waiting,
             alarms: if is_standby {
                 Vec::new()
@@ -144,9 +147,12 @@ impl State {
             },
             warnings: warnings.into_iter().chain(mistake).collect(),
             refused,
-            to_witness: self.to_witness(),
+            to_note: self.to_note(),
             fault: failure.map(|it| format!("the outputs or the state can't be written: {it}")),
-            unwritten: self.desk.unwritten().map(|it| (it.cycle, it.start)),
+            unwritten: self
+                .output_writer
+                .unwritten()
+                .map(|it| (it.cycle, it.start)),
             followed: written
                 .filter(|it| it.1 <= self.saving.saved)
                 .map(|it| it.0)

@@ -59,7 +59,11 @@ impl State {
 
     /// Whether it can't do its work, for a cause that the other machine need not share.
     pub fn is_unfit(&self) -> bool {
-        let mut failures = self.desk.failures.iter().chain([&self.saving.failure]);
+        let mut failures = self
+            .output_writer
+            .failures
+            .iter()
+            .chain([&self.saving.failure]);
         failures.any(Option::is_some)
             || self.has_missed_input()
             || self.role.withholds

@@ -1,4 +1,4 @@
-//! Keeps a course for each period that is yet to end, and decides whose search goes first. Whatever can't
+//! Keeps an execution for each period that is yet to end, and decides whose search goes first. Whatever can't
 //! be carried is withdrawn. The results in the registry stand.
 
 use std::collections::BTreeMap;
@@ -10,9 +10,9 @@ use agent::Setting;
 use grid::PERIOD;
 use jiff::{SignedDuration, Timestamp};
 
-use super::course::{Course, PATIENCE};
+use super::execution::{Execution, PATIENCE};
 use super::{Job, State};
-use crate::outputs::{Output, Told};
+use crate::outputs::{Output, PeriodRows};
 use crate::record::{Entry, Orders, Record, period_at};
 use crate::search::{Checked, Decision, Rest};
 use crate::{Alarm, Urgency};
@@ -26,11 +26,11 @@ const SLOW: &str = "new input is taking long to verify";
 
 pub struct Steering {
     /// One for each of the record's orders.
-    courses: Vec<Course>,
+    executions: Vec<Execution>,
     /// How many of them have ended and left the files.
     over: usize,
     /// For the running period, while it has no orders. It is in no file, and only raises an alarm.
-    unordered: Option<Course>,
+    unordered: Option<Execution>,
     searches: u64,
     /// The periods that had outputs at the start.
     pub found: Vec<Timestamp>,
@@ -46,17 +46,17 @@ fn stopgap(cycle: u64, start: Timestamp) -> Decision {
 impl Steering {
     pub fn new(
         record: &Record,
-        told: BTreeMap<Timestamp, Arc<Told>>,
+        told: BTreeMap<Timestamp, Arc<PeriodRows>>,
         withdrawal: Option<Output>,
         now: Duration,
     ) -> Self {
         let stopgap = |hold: Output| (stopgap(hold.cycle, hold.start), now + PATIENCE);
-        let course = |orders: &Arc<Orders>| {
+        let execution = |orders: &Arc<Orders>| {
             let rows = told.get(&orders.start).or(record.told.get(&orders.start));
-            Course::new(orders.clone(), None, rows.cloned(), now)
+            Execution::new(orders.clone(), None, rows.cloned(), now)
         };
         Self {
-            courses: record.orders.iter().map(course).collect(),
+            executions: record.orders.iter().map(execution).collect(),
             over: 0,
             unordered: None,
             searches: 0,
@@ -78,37 +78,37 @@ impl Steering {
     pub fn let_go(&mut self, now: Duration) {
         let doubts = self.current().iter().filter_map(|it| it.doubt);
         let due = doubts.fold(now, Duration::min) + PATIENCE;
-        if let Some(last) = take(&mut self.courses).pop() {
+        if let Some(last) = take(&mut self.executions).pop() {
             self.unguarded = Some((stopgap(last.orders.cycle, last.orders.start), due));
         }
         (self.over, self.unordered) = (0, None);
     }
 
     /// Those that the files have, in order.
-    pub fn current(&self) -> &[Course] {
-        &self.courses[self.over..]
+    pub fn current(&self) -> &[Execution] {
+        &self.executions[self.over..]
     }
 
     pub fn deadlines(&self) -> impl Iterator<Item = Duration> {
         let unguarded = self.unguarded.as_ref().map(|it| it.1);
         self.current()
             .iter()
-            .flat_map(Course::deadlines)
+            .flat_map(Execution::deadlines)
             .chain(unguarded)
     }
 
     pub fn take_cause(&mut self, search: u64, cause: &Alarm) {
-        self.courses
+        self.executions
             .iter_mut()
             .for_each(|it| it.take_cause(search, cause));
     }
 
     pub fn take_answer(&mut self, search: u64, answer: Decision) {
-        if let Some(place) = self.courses.iter().position(|it| it.has_search(search)) {
-            let is_newest = place + 1 == self.courses.len();
-            self.courses[place].take_answer(search, answer, is_newest);
-        } else if let Some(course) = &mut self.unordered {
-            course.take_answer(search, answer, false);
+        if let Some(place) = self.executions.iter().position(|it| it.has_search(search)) {
+            let is_newest = place + 1 == self.executions.len();
+            self.executions[place].take_answer(search, answer, is_newest);
+        } else if let Some(execution) = &mut self.unordered {
+            execution.take_answer(search, answer, false);
         }
     }
 }
@@ -134,65 +134,65 @@ impl State {
         }
         let (orders, steering) = (Arc::new(orders), &mut self.steering);
         steering
-            .courses
+            .executions
             .retain(|it| it.orders.runs_on_beside(&orders));
-        (steering.over, steering.unguarded) = (steering.over.min(steering.courses.len()), None);
+        (steering.over, steering.unguarded) = (steering.over.min(steering.executions.len()), None);
         steering
-            .courses
-            .push(Course::new(orders.clone(), offer, None, self.now.steady));
+            .executions
+            .push(Execution::new(orders.clone(), offer, None, self.now.steady));
         self.note(Entry::Orders(orders));
     }
 
     pub(super) fn steer(&mut self) {
-        let (mut courses, now) = (take(&mut self.steering.courses), self.now.steady);
+        let (mut executions, now) = (take(&mut self.steering.executions), self.now.steady);
         if self.is_ready() {
-            let (time, earlier) = (self.time(), courses.len().saturating_sub(1));
+            let (time, earlier) = (self.time(), executions.len().saturating_sub(1));
             let ended_by =
-                |time| courses[..earlier].partition_point(|it| it.orders.has_ended(time));
+                |time| executions[..earlier].partition_point(|it| it.orders.has_ended(time));
             let (gone, over) = (ended_by(time - KEPT_FOR), ended_by(time));
             if gone > 0 {
-                courses.drain(..gone);
-                self.note(Entry::Ended(courses[0].orders.start));
+                executions.drain(..gone);
+                self.note(Entry::Ended(executions[0].orders.start));
             }
             self.steering.over = over - gone;
             let since = self.changed_at.take().unwrap_or(now);
-            for course in &mut courses {
-                self.review(course, since);
-                if course.orders.is_live && course.orders.start <= time {
-                    course.try_again(now);
+            for execution in &mut executions {
+                self.review(execution, since);
+                if execution.orders.is_live && execution.orders.start <= time {
+                    execution.try_again(now);
                 }
             }
             self.steering.unordered = self.unordered_period().map(|orders| {
                 let last = self.steering.unordered.take();
-                let mut course = (last.filter(|it| it.orders.start == orders.start))
-                    .unwrap_or_else(|| Course::new(orders.into(), None, None, now));
-                self.review(&mut course, since);
-                course
+                let mut execution = (last.filter(|it| it.orders.start == orders.start))
+                    .unwrap_or_else(|| Execution::new(orders.into(), None, None, now));
+                self.review(&mut execution, since);
+                execution
             });
         }
         // The files have several periods, so an earlier process's stand until all can be replaced.
-        if courses.iter().any(|it| it.is_overdue(now)) {
+        if executions.iter().any(|it| it.is_overdue(now)) {
             let cause = if self.heard.is_some() {
                 SLOW
             } else {
                 RESTARTED
             };
-            for course in courses
+            for execution in executions
                 .iter_mut()
                 .filter(|it| it.is_overdue(now) || it.decision.is_none())
             {
-                course.give_up(cause);
+                execution.give_up(cause);
             }
         }
         if self.is_ready() {
-            self.foresee(&mut courses);
+            self.foresee(&mut executions);
         }
-        let count = courses.len();
-        for (place, course) in courses.iter_mut().enumerate() {
-            course.cut_stale(now);
-            course.end_outdated_searches(place + 1 == count);
+        let count = executions.len();
+        for (place, execution) in executions.iter_mut().enumerate() {
+            execution.cut_stale(now);
+            execution.end_outdated_searches(place + 1 == count);
         }
-        self.steering.courses = courses;
+        self.steering.executions = executions;
     }
 
     /// A hold for the running period, if it has no orders. None is due before the area's first schedule.
@@ -207,22 +207,24 @@ impl State {
         Some(Orders::hold(cycle, start, true))
     }
 
-    fn review(&self, course: &mut Course, since: Duration) {
-        let orders = course.orders.clone();
+    fn review(&self, execution: &mut Execution, since: Duration) {
+        let orders = execution.orders.clone();
         if orders.has_ended(self.time()) || orders.schedule.is_none() && !orders.is_live {
-            return course.hold(None, 0);
+            return execution.hold(None, 0);
         }
-        if course.reviewed == self.basis && !course.has_offer() {
+        if execution.reviewed == self.basis && !execution.has_offer() {
             return;
         }
-        match self.rest_for(course) {
-            Ok(rest) => course.review(&rest, self.basis, since),
-            Err(cause) => course.hold(orders.has_passed().then(|| orders.alarm(cause)), self.basis),
+        match self.rest_for(execution) {
+            Ok(rest) => execution.review(&rest, self.basis, since),
+            Err(cause) => {
+                execution.hold(orders.has_passed().then(|| orders.alarm(cause)), self.basis)
+            }
         }
     }
 
-    fn rest_for(&self, course: &Course) -> Result<Rest, String> {
-        let (orders, heard) = (&course.orders, self.heard.as_ref().expect("it is ready"));
+    fn rest_for(&self, execution: &Execution) -> Result<Rest, String> {
+        let (orders, heard) = (&execution.orders, self.heard.as_ref().expect("it is ready"));
         if let Some(cause) = heard.dispute.as_ref().filter(|_| orders.schedule.is_some()) {
             return Err(cause.clone());
         }
@@ -232,31 +234,33 @@ impl State {
             is_live: orders.is_live,
             ..heard.clone()
         };
-        let case = self.case_to_follow(&setting, course.case.as_ref())?;
+        let case = self.case_to_follow(&setting, execution.case.as_ref())?;
         Ok(self.rest_of(case, orders.is_live))
     }
 
     /// Judges each period as if the earlier ones' decisions had been written and booked. Outputs that those
     /// make wrong get only what is left of their time, and if that is none they go in the same writing.
-    fn foresee(&mut self, courses: &mut [Course]) {
+    fn foresee(&mut self, executions: &mut [Execution]) {
         let (now, time) = (self.now.steady, self.time());
-        if !courses.iter().any(|it| it.has_news) || courses.iter().any(|it| it.decision.is_none()) {
+        if !executions.iter().any(|it| it.has_news)
+            || executions.iter().any(|it| it.decision.is_none())
+        {
             return;
         }
         let (mut booked, mut moved_for) = (None, None::<Duration>);
-        for course in courses {
-            if let Some(since) = moved_for.filter(|it| course.outlasts(*it))
-                && let Ok(rest) = self.rest_for(course)
+        for execution in executions {
+            if let Some(since) = moved_for.filter(|it| execution.outlasts(*it))
+                && let Ok(rest) = self.rest_for(execution)
             {
-                course.foresee(&rest, since);
+                execution.foresee(&rest, since);
             }
-            if course.is_overdue(now) {
-                course.give_up(SLOW);
+            if execution.is_overdue(now) {
+                execution.give_up(SLOW);
             }
-            course.has_news = false;
-            let output = &course.decision.as_ref().expect("each has one").output;
-            let (start, orders) = (output.start, &course.orders);
-            if !orders.is_live || orders.has_ended(time) || self.desk.has_tried(output) {
+            execution.has_news = false;
+            let output = &execution.decision.as_ref().expect("each has one").output;
+            let (start, orders) = (output.start, &execution.orders);
+            if !orders.is_live || orders.has_ended(time) || self.output_writer.has_tried(output) {
                 continue;
             }
             let gains = output.gains.clone().filter(|_| !output.outputs.is_empty());
@@ -264,7 +268,7 @@ impl State {
             if !self.record.account.has(start, time.max(start), &gains) {
                 booked.get_or_insert_with(|| self.record.account.clone());
                 self.record.account.book(start, time.max(start), gains);
-                moved_for = moved_for.into_iter().chain([course.moved_for]).min();
+                moved_for = moved_for.into_iter().chain([execution.moved_for]).min();
             }
         }
         if let Some(account) = booked {
@@ -282,23 +286,28 @@ impl State {
     /// Only a near period that lacks right outputs goes before summaries. Other searches queue among them,
     /// one at a time, and those for later periods after them all. So no stream of input can keep an area on these cores from its summary.
     pub(super) fn start_searches(&mut self) {
-        let mut courses = take(&mut self.steering.courses);
+        let mut executions = take(&mut self.steering.executions);
         let mut unordered = self.steering.unordered.take();
-        let count = courses.len();
-        let mut is_queued = (courses.iter().chain(&unordered)).any(Course::has_leisurely_search);
-        for (place, course) in courses.iter_mut().chain(&mut unordered).enumerate() {
+        let count = executions.len();
+        let mut is_queued =
+            (executions.iter().chain(&unordered)).any(Execution::has_leisurely_search);
+        for (place, execution) in executions.iter_mut().chain(&mut unordered).enumerate() {
             let is_newest = place + 1 == count;
-            let Some(case) = course.case.clone().filter(|_| course.is_wanting(is_newest)) else {
+            let Some(case) = execution
+                .case
+                .clone()
+                .filter(|_| execution.is_wanting(is_newest))
+            else {
                 continue;
             };
-            let is_urgent = course.is_pressing() && self.is_near(&course.orders);
+            let is_urgent = execution.is_pressing() && self.is_near(&execution.orders);
             if is_urgent || !std::mem::replace(&mut is_queued, true) {
                 let (rest, number) = (
-                    self.rest_of(case, course.orders.is_live),
+                    self.rest_of(case, execution.orders.is_live),
                     self.steering.searches,
                 );
                 if let Some(search) =
-                    course.search(rest, number, is_urgent, is_newest, self.now.steady)
+                    execution.search(rest, number, is_urgent, is_newest, self.now.steady)
                 {
                     let urgency = match (is_urgent, search.is_whole) {
                         (true, _) => Urgency::Verification,
@@ -310,7 +319,7 @@ impl State {
                 }
             }
         }
-        (self.steering.courses, self.steering.unordered) = (courses, unordered);
+        (self.steering.executions, self.steering.unordered) = (executions, unordered);
     }
 
     /// What the files should have, once that is known for every period.
@@ -318,15 +327,15 @@ impl State {
         match (self.steering.current(), &self.steering.unguarded) {
             (_, Some((hold, due))) => (self.now.steady >= *due).then(|| vec![hold]),
             ([], _) => None,
-            (courses, _) => courses.iter().map(|it| it.decision.as_ref()).collect(),
+            (executions, _) => executions.iter().map(|it| it.decision.as_ref()).collect(),
         }
     }
 
     /// One for each period whose outputs are not as they should be, in order. Only a first period is
     /// followed. The next schedule replaces the rest, so they raise none.
     pub(super) fn alarms(&self) -> Vec<Alarm> {
-        let courses = self.steering.current();
-        let Some(first) = courses.first().map(|it| &it.orders) else {
+        let executions = self.steering.current();
+        let Some(first) = executions.first().map(|it| &it.orders) else {
             return self
                 .decisions()
                 .iter()
@@ -346,25 +355,25 @@ impl State {
                 period,
                 ..first.alarm(ORPHANED)
             });
-        let own = |it: &Course| {
+        let own = |it: &Execution| {
             it.shortfall()
                 .filter(|alarm| alarm.period == it.orders.start)
                 .cloned()
         };
-        let all = self.steering.unordered.iter().chain(courses);
+        let all = self.steering.unordered.iter().chain(executions);
         orphaned.chain(all.filter_map(own)).collect()
     }
 
     /// Whether the near periods before `start` have had their answer to the input of `basis`, and that is
     /// booked. A schedule's stores start where those leave them.
     pub fn has_caught_up(&self, start: Timestamp, basis: u64) -> bool {
-        let is_behind = |it: &Course| {
+        let is_behind = |it: &Execution| {
             let is_earlier =
                 it.orders.is_live && it.orders.start < start && self.is_near(&it.orders);
             let is_booked = || {
                 it.decision
                     .as_ref()
-                    .is_some_and(|it| self.desk.has_tried(&it.output))
+                    .is_some_and(|it| self.output_writer.has_tried(&it.output))
             };
             is_earlier
                 && it.orders.schedule.is_some()
@@ -372,14 +381,14 @@ impl State {
                 && (it.answered < basis || !is_booked())
         };
         self.is_ready()
-            && !self.desk.is_changing()
+            && !self.output_writer.is_changing()
             && !self.steering.current().iter().any(is_behind)
     }
 
     /// Whether the files have had their turn at the newest orders, and that is booked.
     pub fn has_carried_out(&self) -> bool {
         let newest = self.decisions().and_then(|it| it.last().copied());
-        self.is_ready() && newest.is_some_and(|it| self.desk.has_tried(&it.output))
+        self.is_ready() && newest.is_some_and(|it| self.output_writer.has_tried(&it.output))
     }
 
     pub fn has_followed(&self, start: Timestamp) -> bool {

@@ -20,7 +20,7 @@ pub struct Points {
     pub last_move: Option<LastMove>,
 }
 
-/// The registry witnesses it, so a copy knows that its states are old, whatever its disk says.
+/// The registry notes it, so a copy knows that its states are old, whatever its disk says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LastMove {
     /// It goes first, since a copy that was cut off can see a later move and miss its successor's.
@@ -102,8 +102,8 @@ impl Points {
     }
 
     /// The last move must rise though the clock is set back.
-    pub fn note_move(&mut self, incarnation: u64, now: Timestamp, witnessed: Option<LastMove>) {
-        let last = self.last_move.max(witnessed);
+    pub fn note_move(&mut self, incarnation: u64, now: Timestamp, noted: Option<LastMove>) {
+        let last = self.last_move.max(noted);
         self.last_move = Some(LastMove {
             incarnation: last.map_or(incarnation, |it| incarnation.max(it.incarnation)),
             at: last.map_or(now, |it| now.max(it.at + SignedDuration::from_nanos(1))),

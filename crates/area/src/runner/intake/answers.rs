@@ -10,20 +10,20 @@ use station::inputs::{FIXED_NAMES, Judge, METER, NO_CYCLE, Verdict, meter};
 use station::state::State;
 use tokio::time::timeout;
 
-use super::Bench;
-use crate::runner::{Station, lock};
+use super::ReviewState;
+use crate::runner::{StationRunner, lock};
 
 /// How long an answer waits for its verdict to be saved.
 const SAVING: Duration = Duration::from_secs(2);
 
 /// The station, as its inlet sees it.
-pub struct Desk(pub Weak<Station>);
+pub struct InletRole(pub Weak<StationRunner>);
 
 fn stopped() -> Answer {
     Answer::Unsaved("the area has stopped".into())
 }
 
-impl Role for Desk {
+impl Role for InletRole {
     fn now(&self) -> SystemTime {
         (self.0.upgrade()).map_or_else(SystemTime::now, |it| it.now().files)
     }
@@ -74,7 +74,7 @@ impl Role for Desk {
     }
 }
 
-impl Station {
+impl StationRunner {
     pub(super) fn reads(&self, file: &str) -> bool {
         FIXED_NAMES.contains(&file) || self.revision.borrow().files.contains_key(file)
     }
@@ -100,7 +100,7 @@ impl Station {
             |it: &&Document| it.id.name.file == METER && Some(it.id.name.revision) == plain;
         self.judge();
         let (before, first) = {
-            let Bench { judge, first, .. } = &*lock(&self.intake.bench);
+            let ReviewState { judge, first, .. } = &*lock(&self.intake.review_state);
             (judge.clone(), first.clone())
         };
         // A standby that has yet to be filled can't tell.
@@ -177,11 +177,11 @@ impl Station {
     fn refusal_of(&self, id: &Id) -> Option<Answer> {
         self.judge_news();
         self.step(|_| ());
-        let (bench, holdings) = (lock(&self.intake.bench), self.kept.holdings());
+        let (review_state, holdings) = (lock(&self.intake.review_state), self.kept.holdings());
         if holdings.is_disputed(&id.name) {
             return Some(self.replaced(id, "the two copies were given different contents for it"));
         }
-        if bench.judge.has_fallen(id, &holdings) {
+        if review_state.judge.has_fallen(id, &holdings) {
             let sign = "it rolls on from a higher revision, so only a part of it counts";
             return Some(self.replaced(id, sign));
         }
@@ -189,7 +189,7 @@ impl Station {
         if holdings.is_accepted(id) || !self.may_judge() && !holdings.is_retired(id) {
             return None;
         }
-        match self.answer_by(&bench.judge, id) {
+        match self.answer_by(&review_state.judge, id) {
             Some(Answer::Pending(_)) | None if holdings.is_retired(id) => {
                 Some(self.replaced(id, "higher revisions had replaced it, or it was invalid"))
             }

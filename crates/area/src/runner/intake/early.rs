@@ -11,7 +11,7 @@ use std::time::Duration;
 use documents::{Document, MARKER, Sent, check_size};
 use tokio::time::sleep;
 
-use crate::runner::{Station, lock};
+use crate::runner::{StationRunner, lock};
 
 const POLL: Duration = Duration::from_millis(400);
 /// After this many polls with no answer, the folder has hung. Counting them keeps a pause from doing that.
@@ -31,7 +31,7 @@ impl Early {
     }
 }
 
-impl Station {
+impl StationRunner {
     pub(super) async fn keep_reading_early(self: &Arc<Self>) -> Infallible {
         loop {
             sleep(POLL).await;
@@ -66,7 +66,7 @@ impl Station {
         let fault = fault.map(|it| format!("the input folder can't be read: {it}"));
         let before = std::mem::replace(&mut lock(&self.intake.early).fault, fault.clone());
         if before != fault || outcome.is_ok_and(|is_news| is_news) {
-            self.blocking(Station::judge).await;
+            self.blocking(StationRunner::judge).await;
         }
     }
 

@@ -15,7 +15,7 @@ use station::inputs::{
 };
 use station::{Config, past};
 
-use crate::runner::{Station, Surroundings};
+use crate::runner::{StationRunner, Surroundings};
 
 /// In the input folder, the model that a refused network was judged by.
 const LAST_GOOD: &str = ".last-good";
@@ -169,7 +169,7 @@ pub fn read(folder: &dyn Disk, config: &Config, around: &Surroundings) -> First 
         file.into_iter()
             .for_each(|it| reading.add(name, Revision::FIRST, it, true));
     }
-    let kept = (!is_emptied).then(|| past::Keeper::new(config).read().switches);
+    let kept = (!is_emptied).then(|| past::PastFile::new(config).read().switches);
     reading.add_switches(&earlier, kept.unwrap_or_default());
     reading.doubt_namesakes(config);
     reading.first
@@ -186,7 +186,7 @@ pub fn remove_plain(folder: &dyn Disk, documents: &[Document]) -> std::io::Resul
     Ok(())
 }
 
-impl Station {
+impl StationRunner {
     /// Once `kept` has it all, so that a folder which is made anew isn't judged by it. It blocks.
     pub(super) fn remove_earlier_inputs(&self) {
         earlier::remove(&self.config.state);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use agent::{Site, watch_disk};
 use documents::{Document, Holdings, Id, Inlet, Kept, Revision, Troubles};
 use station::Config;
-use station::inputs::{Current, First, Hearing, Judge, METER, TIE_SWITCHES, is_noted, meter};
+use station::inputs::{Current, First, Judge, METER, Review, TIE_SWITCHES, is_noted, meter};
 use station::state::{Event, TICK};
 use station::status::{REVISIONS, UPGRADE};
 use tokio::sync::watch;
@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 
 pub(super) use first::read as read_first;
 
-use super::{Station, lock};
+use super::{StationRunner, lock};
 
 /// Stands for every file, among those that are refused.
 const WHOLE_FOLDER: &str = "folder";
@@ -38,8 +38,8 @@ const GIVING_UP: Duration = Duration::from_secs(11);
 const MOST_UNSHARED: usize = 256;
 
 pub(super) struct Intake {
-    /// Held for a whole hearing, so that its outcomes reach the state machine in order.
-    bench: Mutex<Bench>,
+    /// Held for a whole review, so that its outcomes reach the state machine in order.
+    review_state: Mutex<ReviewState>,
     inlet: Arc<Inlet>,
     /// Whether the folder has been looked at. Until then it may have news from a stop.
     has_looked: AtomicBool,
@@ -52,24 +52,24 @@ pub(super) struct Intake {
     early: Mutex<early::Early>,
     /// A folder that hangs takes only one thread.
     early_turn: tokio::sync::Mutex<()>,
-    /// Changes after each hearing.
+    /// Changes after each review.
     heard: watch::Sender<()>,
 }
 
-struct Bench {
+struct ReviewState {
     judge: Judge,
     first: First,
     /// Whether those files may still be on their way.
     is_first_changing: bool,
     /// The meter documents whose rows the log has been given.
     logged: BTreeSet<Id>,
-    /// What was kept when the last hearing began.
+    /// What was kept when the last review began.
     heard: Arc<Holdings>,
 }
 
 impl Intake {
-    pub fn new(judge: Judge, first: First, kept: Arc<Kept>, station: Weak<Station>) -> Self {
-        let bench = Bench {
+    pub fn new(judge: Judge, first: First, kept: Arc<Kept>, station: Weak<StationRunner>) -> Self {
+        let review_state = ReviewState {
             judge,
             first,
             is_first_changing: false,
@@ -77,8 +77,8 @@ impl Intake {
             heard: Arc::default(),
         };
         Self {
-            bench: bench.into(),
-            inlet: Inlet::new(kept, Arc::new(answers::Desk(station))),
+            review_state: review_state.into(),
+            inlet: Inlet::new(kept, Arc::new(answers::InletRole(station))),
             has_looked: false.into(),
             first_turn: Arc::default(),
             early: Mutex::default(),
@@ -100,7 +100,7 @@ fn strays(troubles: &Troubles, config: &Config) -> BTreeMap<String, String> {
         .collect()
 }
 
-impl Station {
+impl StationRunner {
     /// The ways in, for the API and for a simulation.
     pub fn inlet(&self) -> &Arc<Inlet> {
         &self.intake.inlet
@@ -124,7 +124,7 @@ impl Station {
             .filter(|it| holdings.digests(&it.id.name).is_empty());
         let unkept = Vec::from_iter(unkept.chain(sent).cloned());
         drop(early);
-        judge.hear(Hearing {
+        judge.hear(Review {
             is_complete: self.intake.has_looked.load(SeqCst),
             holdings: &holdings,
             first,
@@ -139,13 +139,13 @@ impl Station {
 
     /// Brings the inputs up to date with the documents that are kept. It blocks.
     pub(super) fn judge(&self) {
-        let Bench {
+        let ReviewState {
             judge,
             first,
             logged,
             heard,
             ..
-        } = &mut *lock(&self.intake.bench);
+        } = &mut *lock(&self.intake.review_state);
         *heard = self.kept.holdings();
         let states = self.hear_documents(judge, first, &[]);
         // A first file may yet be mended in place, under the same revision.
@@ -162,13 +162,13 @@ impl Station {
 
     /// The same, unless they are as they were. Each document of a backlog asks for it.
     pub(super) fn judge_news(&self) {
-        let heard = lock(&self.intake.bench).heard.clone();
+        let heard = lock(&self.intake.review_state).heard.clone();
         if !Arc::ptr_eq(&heard, &self.kept.holdings()) {
             self.judge();
         }
     }
 
-    /// For a document that the other copy has accepted, and that may be retired before a hearing.
+    /// For a document that the other copy has accepted, and that may be retired before a review.
     pub(super) fn log_meter(&self, document: &Document) {
         let name = &document.id.name;
         if let Some(Ok(rows)) = (name.file == METER).then(|| meter::parse(&document.bytes)) {
@@ -182,13 +182,13 @@ impl Station {
             self.glimpse().await;
         }
         self.intake.has_looked.store(true, SeqCst);
-        self.blocking(Station::judge).await;
+        self.blocking(StationRunner::judge).await;
     }
 
     /// The same with no wait for a sync, which a busy feed would always have under way.
     pub(super) async fn glimpse(self: &Arc<Self>) {
         _ = timeout(GIVING_UP, self.read_early(true)).await;
-        self.blocking(Station::judge).await;
+        self.blocking(StationRunner::judge).await;
     }
 
     pub(super) async fn keep_taking_in(self: &Arc<Self>) -> Infallible {
@@ -210,7 +210,7 @@ impl Station {
             let alarms = Vec::from_iter(alarms.into_values());
             self.fault(WHOLE_FOLDER, fault);
             self.warn(REVISIONS, (!alarms.is_empty()).then(|| alarms.join("; ")));
-            self.blocking(Station::judge).await;
+            self.blocking(StationRunner::judge).await;
             tokio::select! {
                 biased;
                 _ = holdings.changed() => {}
@@ -234,7 +234,7 @@ impl Station {
                 (Err(_), _) => sleep(TICK).await,
                 (Ok(_), false) => sleep(FIRST_POLL).await,
                 (Ok(_), true) if !std::mem::replace(&mut is_tidy, true) => {
-                    self.on_disk(Station::remove_earlier_inputs).await;
+                    self.on_disk(StationRunner::remove_earlier_inputs).await;
                 }
                 (Ok(true), true) => _ = heard.changed().await,
                 (Ok(false), true) => _ = timeout(TICK, heard.changed()).await,
@@ -273,7 +273,7 @@ impl Station {
 
     /// The documents to accept, and those to retire after that. It blocks.
     fn verdicts_to_save(&self, holdings: &Holdings) -> (Vec<Id>, Vec<Id>) {
-        let Bench { judge, .. } = &*lock(&self.intake.bench);
+        let ReviewState { judge, .. } = &*lock(&self.intake.review_state);
         if !holdings.has_begun() || judge.is_provisional() || !self.may_judge() {
             return Default::default();
         }
@@ -290,17 +290,17 @@ impl Station {
         // A change that is removing them shows only once it has ended.
         self.kept.keep(Vec::new()).await?;
         let sorted = self.blocking(move |station| {
-            let mut bench = lock(&station.intake.bench);
+            let mut review_state = lock(&station.intake.review_state);
             // A file that has just been moved is no longer there to be read.
             if !station.kept.holdings().has_begun() {
                 let ids = |it: &First| Vec::from_iter(it.documents.iter().map(|it| it.id.clone()));
-                bench.is_first_changing = ids(&bench.first) != ids(&first);
+                review_state.is_first_changing = ids(&review_state.first) != ids(&first);
                 // A file that is dated ahead of the clock must not be new at each look.
-                if bench.is_first_changing || bench.first.doubts != first.doubts {
-                    bench.first = first;
+                if review_state.is_first_changing || review_state.first.doubts != first.doubts {
+                    review_state.first = first;
                 }
             }
-            drop(bench);
+            drop(review_state);
             station.judge();
             station.first_to_keep()
         });
@@ -317,7 +317,7 @@ impl Station {
             .as_ref()
             .err()
             .map(|it| format!("the input folder can't be written: {it}"));
-        self.blocking(Station::judge).await;
+        self.blocking(StationRunner::judge).await;
         begun
     }
 
@@ -348,12 +348,12 @@ impl Station {
 
     /// The first documents that are accepted and the others, if it is time to begin with them.
     fn first_to_keep(&self) -> Option<(Vec<Document>, Vec<Document>)> {
-        let Bench {
+        let ReviewState {
             judge,
             first,
             is_first_changing,
             ..
-        } = &*lock(&self.intake.bench);
+        } = &*lock(&self.intake.review_state);
         let may_judge = self.may_judge();
         let is_upgraded = first.accepted.iter().any(|it| is_noted(&it.name.file));
         let is_invalid = |it: &Document| !is_upgraded && judge.refuses(&it.id);

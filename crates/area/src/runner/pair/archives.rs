@@ -10,16 +10,16 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use disk::{Disk, RealDisk};
-use proofs::archive::{self, Private, in_turn, name_aside, refers_to};
+use proofs::archive::{self, PrivateProof, in_turn, name_aside, refers_to};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use summary::Digest;
 
 use super::Pair;
-use super::messages::{Item, Lot, Request};
+use super::messages::{FileBatch, Item, Request};
+use super::proof_files::PART;
 use super::sender::PIECE_BYTES;
-use super::shelves::PART;
-use crate::runner::{Station, lock};
+use crate::runner::{StationRunner, lock};
 
 /// An answer names no more, so that new proofs don't wait behind a whole archive.
 const MOST_OWED: usize = 96;
@@ -38,10 +38,10 @@ pub struct Owed {
     packs: Vec<Item>,
 }
 
-impl Station {
+impl StationRunner {
     /// A copy that has been away may have an abandoned proof under a name that now means another.
     pub(crate) fn is_sure_of_names(&self) -> bool {
-        let is_active = self.to_witness.borrow().is_some();
+        let is_active = self.to_note.borrow().is_some();
         is_active || (self.pair.as_ref()).is_none_or(|it| lock(&it.stock).is_compared)
     }
 
@@ -74,7 +74,7 @@ impl Station {
         in_turn(folder, || {
             pair.check_waiting()?;
             let differs = |name: &str| active.get(name).is_some_and(|it| own.get(name) != Some(it));
-            for Item { name, .. } in self.items(Lot::Archive, false, differs)? {
+            for Item { name, .. } in self.items(FileBatch::Archive, false, differs)? {
                 if let Some(other) = read_or_set_aside(&disk, &name)?
                     .map(|it| Digest::of(&it))
                     .filter(|it| *it != active[&name])
@@ -96,7 +96,7 @@ impl Station {
         let folder = (self.config.archive.as_ref()).context("its config has no archive")?;
         let (own, packs) = (
             self.catalogue(folder)?,
-            self.items(Lot::Archive, true, |it| !it.contains('.'))?,
+            self.items(FileBatch::Archive, true, |it| !it.contains('.'))?,
         );
         let is_wanted = |name: &str| own.get(name).is_some_and(|it| wanted.contains(it));
         let describe = |proof: Item| {
@@ -108,7 +108,9 @@ impl Station {
                 proof,
             })
         };
-        let proofs = self.items(Lot::Archive, false, is_wanted)?.into_iter();
+        let proofs = self
+            .items(FileBatch::Archive, false, is_wanted)?
+            .into_iter();
         // One that can no longer be read must not keep the others back.
         Ok(proofs.flat_map(describe).take(MOST_OWED).collect())
     }
@@ -172,7 +174,7 @@ impl Station {
                 ensure!(self.has(pack)?, "the pages of {name} were pruned meanwhile");
             }
             let is_taken = read_or_set_aside(&*disk, &name)?
-                .is_some_and(|it| it != proof && Private::decode(&name, &it).is_ok());
+                .is_some_and(|it| it != proof && PrivateProof::decode(&name, &it).is_ok());
             let name = if is_taken {
                 name_aside(&name, owed.digest)
             } else {
@@ -192,7 +194,7 @@ impl Station {
     fn catalogue(&self, folder: &Path) -> Result<Catalogue> {
         let stock = &self.pair.as_ref().context("it is one of a pair")?.stock;
         let (known, mut now) = (lock(stock).digests.clone(), Digests::new());
-        for Item { name, .. } in self.items(Lot::Archive, false, archive::is_proof)? {
+        for Item { name, .. } in self.items(FileBatch::Archive, false, archive::is_proof)? {
             let path = folder.join(&name);
             let digest = || {
                 let key = (name, path.metadata()?.modified()?);
@@ -200,7 +202,7 @@ impl Station {
                     return Ok((key, digest));
                 }
                 let bytes = std::fs::read(&path)?;
-                let digest = Private::decode(&key.0, &bytes)
+                let digest = PrivateProof::decode(&key.0, &bytes)
                     .ok()
                     .map(|_| Digest::of(&bytes));
                 std::io::Result::Ok((key, digest))

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Pair;
 use super::messages::{Request, Role};
-use crate::runner::{Station, lock};
+use crate::runner::{StationRunner, lock};
 
 /// How long the active copy waits for the other and for the registry.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -23,15 +23,15 @@ const RELAYING: Duration = Duration::from_millis(4500);
 /// Counts the wishes for a fresh note. The registry takes one only from the active copy, so a note
 /// that is written after a wish shows that no other had claimed the area before it.
 #[derive(Default)]
-pub struct Notary {
+pub struct NoteRequests {
     wished: watch::Sender<u64>,
     /// How many the note that is on its way answers, and how many the registry has answered.
     sent: std::sync::Mutex<u64>,
     granted: watch::Sender<u64>,
 }
 
-impl Notary {
-    /// The registry has taken the last of [`Station::next_note`].
+impl NoteRequests {
+    /// The registry has taken the last of [`StationRunner::next_note`].
     pub fn grant(&self) {
         self.granted.send_replace(*lock(&self.sent));
     }
@@ -44,18 +44,18 @@ impl Notary {
     }
 }
 
-impl Station {
+impl StationRunner {
     /// As [`agent::Site::next_inputs`].
     pub(in crate::runner) async fn next_note(self: &Arc<Self>, noted: &[u8]) -> Vec<u8> {
-        let (notary, noted) = (&self.notary, Note::decode(noted));
-        let (mut wishes, mut notes) = (notary.wished.subscribe(), self.to_witness.subscribe());
+        let (note_requests, noted) = (&self.note_requests, Note::decode(noted));
+        let (mut wishes, mut notes) = (note_requests.wished.subscribe(), self.to_note.subscribe());
         loop {
             let wished = *wishes.borrow_and_update();
             notes.mark_unchanged();
-            let is_wished = wished > *notary.granted.borrow();
-            let own = self.ask(State::to_witness).await;
+            let is_wished = wished > *note_requests.granted.borrow();
+            let own = self.ask(State::to_note).await;
             if let Some(own) = own.filter(|it| is_wished || *it != noted) {
-                *lock(&notary.sent) = wished;
+                *lock(&note_requests.sent) = wished;
                 return own.encode();
             }
             tokio::select! {
@@ -120,11 +120,11 @@ impl Station {
             return Ok(());
         }
         let noted = async {
-            self.blocking(Station::judge_news).await;
-            let mut notes = self.to_witness.subscribe();
+            self.blocking(StationRunner::judge_news).await;
+            let mut notes = self.to_note.subscribe();
             let reaches = |it: &Note| it.highest(&id.name.file) >= Some(id.name.revision);
             _ = notes.wait_for(|it| it.iter().any(reaches)).await;
-            self.notary.wish().await;
+            self.note_requests.wish().await;
         };
         (timeout_at(deadline, noted).await).map_err(|_| "the registry has yet to note it".into())
     }

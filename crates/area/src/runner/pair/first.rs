@@ -5,7 +5,7 @@
 
 use documents::{Holdings, Id, Inventory, Revision};
 use station::inputs::{CHARGE, METER};
-use station::state::Testimony;
+use station::state::NoteCitations;
 
 use super::messages::Stock;
 
@@ -21,7 +21,7 @@ pub fn strangers(own: &Holdings, theirs: &Inventory) -> Vec<Id> {
 }
 
 /// Those of this copy's first files that give way.
-pub fn losers(own: &Holdings, theirs: &Stock, note: &Testimony) -> Vec<Id> {
+pub fn losers(own: &Holdings, theirs: &Stock, note: &NoteCitations) -> Vec<Id> {
     let loses = |id: &&Id| {
         let mut rivals = (theirs.inventory.held.keys()).filter(|it| it.name == id.name);
         own.get(id).is_some()
@@ -34,7 +34,7 @@ pub fn losers(own: &Holdings, theirs: &Stock, note: &Testimony) -> Vec<Id> {
 }
 
 /// Whether this copy takes one of the other's first files, once its own [`losers`] have gone.
-pub fn is_welcome(id: &Id, own: &Holdings, theirs: &Stock, note: &Testimony) -> bool {
+pub fn is_welcome(id: &Id, own: &Holdings, theirs: &Stock, note: &NoteCitations) -> bool {
     let known = own.digests(&id.name);
     match known.is_empty() {
         true => (theirs.is_active && !note.was_removed(&id.name)) || note.vouches_for(id),

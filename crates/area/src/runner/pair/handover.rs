@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::Pair;
 use super::messages::{CopyStatus, Remote, Request, Role};
 use super::sharing::OTHERS;
-use crate::runner::{Station, lock};
+use crate::runner::{StationRunner, lock};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How long a copy is unfit before it gives way, and how long it then waits before it does so again.
@@ -130,7 +130,7 @@ async fn foresee_gate(client: &Client, open: &Cycle) -> Result<Option<Timestamp>
     Ok(times.get(times.len() / 2).copied())
 }
 
-impl Station {
+impl StationRunner {
     /// The registry still hears a copy whose disk is full, or which has missed an input.
     pub(super) async fn give_way_if_unfit(self: &Arc<Self>, pair: &Pair, token: u64) -> Infallible {
         let (mut status, mut since) = (self.status.subscribe(), None);

@@ -26,13 +26,13 @@ pub enum Request {
     /// Answered with a [`Receipt`].
     Update(Update),
     /// Answered with a [`Reply`].
-    Share(Offer),
+    OutputsLock(Offer),
     /// Answered with whether the standby has synced them all as accepted.
     Has(Vec<Id>),
     /// A document was sent to the standby. Answered with what to tell its sender.
     Judge(Id),
     /// Every file that the standby should have. Answered with those that it lacks.
-    Offer(Lot, Vec<Item>),
+    Offer(FileBatch, Vec<Item>),
     /// Part of a file, from this offset on.
     Piece(Item, u64, ByteBuf),
     /// The active copy's archive. Answered with the digests of the proofs that only the standby has.
@@ -130,14 +130,14 @@ pub struct Reply {
 
 /// Files that are offered together.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Lot {
+pub enum FileBatch {
     Proofs,
     Archive,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Item {
-    pub lot: Lot,
+    pub batch: FileBatch,
     /// Whether it is a file of pages. Otherwise it is a proof.
     pub is_pack: bool,
     pub name: String,
@@ -146,7 +146,7 @@ pub struct Item {
 
 pub const RECORD: &str = "journal and inputs";
 
-impl Lot {
+impl FileBatch {
     pub fn name(self) -> &'static str {
         match self {
             Self::Proofs => "proofs",
@@ -166,13 +166,15 @@ impl Remote {
     pub(super) async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
         let (lane, room) = match &request {
             Request::Ask | Request::Look | Request::GiveWay(..) | Request::Update(_) => (RECORD, 0),
-            Request::Share(it) => (RECORD, it.documents.iter().map(|it| it.bytes.len()).sum()),
+            Request::OutputsLock(it) => {
+                (RECORD, it.documents.iter().map(|it| it.bytes.len()).sum())
+            }
             Request::Has(_) | Request::Judge(_) => ("answers", 0),
             Request::Compare(_) | Request::Describe(_) | Request::Read(..) => {
-                (Lot::Archive.name(), 0)
+                (FileBatch::Archive.name(), 0)
             }
-            Request::Offer(lot, _) => (lot.name(), 0),
-            Request::Piece(item, _, bytes) => (item.lot.name(), bytes.len()),
+            Request::Offer(batch, _) => (batch.name(), 0),
+            Request::Piece(item, _, bytes) => (item.batch.name(), bytes.len()),
         };
         let bytes = postcard::to_extend(&request, Vec::with_capacity(room + 256))?;
         drop(request);

@@ -8,15 +8,15 @@ mod archives;
 mod confirm;
 mod first;
 mod handover;
-mod heritage;
+mod last_summary;
 mod messages;
 #[cfg(test)]
 mod model;
 mod names;
+mod proof_files;
 mod receiver;
 mod sender;
 mod sharing;
-mod shelves;
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -28,7 +28,7 @@ use summary::Digest;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
-pub use confirm::Notary;
+pub use confirm::NoteRequests;
 pub use handover::hand_over;
 use messages::{Freshness, Request};
 pub use messages::{Remote, Role};
@@ -83,7 +83,7 @@ pub struct Pair {
     updated_at: Mutex<Option<Duration>>,
     /// The number of the last update. It is held while one is taken.
     pub mirror: Mutex<(u64, u64)>,
-    stock: Mutex<shelves::Stock>,
+    stock: Mutex<proof_files::Stock>,
 }
 
 impl Pair {

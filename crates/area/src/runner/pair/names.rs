@@ -8,19 +8,19 @@ use std::time::Duration;
 
 use anyhow::Result;
 use disk::{Disk, RealDisk};
-use proofs::archive::{self, Private, in_turn};
+use proofs::archive::{self, PrivateProof, in_turn};
 use protocol::Client;
 use summary::{Basis, Digest};
 use tokio::time::timeout;
 
 use super::{Pair, Role};
-use crate::runner::Station;
+use crate::runner::StationRunner;
 
 /// An old schedule may be in a store that is down.
 const PATIENCE: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_mins(5);
 
-impl Station {
+impl StationRunner {
     pub(in crate::runner) async fn keep_names_right(
         self: &Arc<Self>,
         client: &Client,
@@ -82,6 +82,6 @@ fn cycle_set_aside(name: &str) -> Option<u64> {
 }
 
 fn summary_in(proof: &Path) -> Option<Digest> {
-    let private = Private::decode("a proof", &std::fs::read(proof).ok()?).ok()?;
+    let private = PrivateProof::decode("a proof", &std::fs::read(proof).ok()?).ok()?;
     Some(Digest::of(&private.origin?.summary))
 }

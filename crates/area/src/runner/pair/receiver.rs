@@ -15,7 +15,7 @@ use station::status::{FALLBACK, STANDBY};
 use super::messages::{CopyStatus, Receipt, Request, Role, Update};
 use super::sender::ALARM_AFTER;
 use super::{Pair, RECENT};
-use crate::runner::{Station, lock};
+use crate::runner::{StationRunner, lock};
 
 /// An update is under way for about this long.
 const MOMENT: Duration = Duration::from_millis(500);
@@ -40,7 +40,7 @@ impl Pair {
     }
 }
 
-impl Station {
+impl StationRunner {
     /// Answers a request of the other copy's, or of [`super::hand_over`]'s.
     pub async fn answer(self: &Arc<Self>, request: Bytes) -> Bytes {
         let (Some(pair), Ok(request)) = (self.pair.clone(), postcard::from_bytes(&request)) else {
@@ -60,7 +60,7 @@ impl Station {
             Request::Update(update) => {
                 encode(self.blocking(move |it| it.take_update(&pair, update)).await)
             }
-            Request::Share(offer) => encode(self.take_share(&pair, offer).await),
+            Request::OutputsLock(offer) => encode(self.take_share(&pair, offer).await),
             Request::Has(ids) => encode(Ok(self.has_synced(&pair, &ids))),
             Request::Judge(id) => encode(self.answer_relayed(&pair, &id).await),
             Request::Compare(all) => encode(
@@ -73,8 +73,8 @@ impl Station {
             Request::Read(item, span) => {
                 encode(self.blocking(move |it| it.read_piece(&item, span)).await)
             }
-            Request::Offer(lot, items) => encode(
-                self.blocking(move |it| it.take_offer(&pair, lot, items))
+            Request::Offer(batch, items) => encode(
+                self.blocking(move |it| it.take_offer(&pair, batch, items))
                     .await,
             ),
             Request::Piece(item, offset, bytes) => encode(

@@ -13,8 +13,8 @@ use station::status::STANDBY;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Pair;
-use super::messages::{Item, Lot, RECORD, Receipt, Request, Role, Update};
-use crate::runner::{Station, lock};
+use super::messages::{FileBatch, Item, RECORD, Receipt, Request, Role, Update};
+use crate::runner::{StationRunner, lock};
 
 /// An update goes at least this often, which finds a standby that has restarted.
 pub const UPDATE_EVERY: Duration = Duration::from_secs(2);
@@ -115,7 +115,7 @@ impl Pair {
     }
 }
 
-impl Station {
+impl StationRunner {
     pub(in crate::runner) async fn keep_shipping(self: &Arc<Self>) -> Infallible {
         let Some(pair) = &self.pair else {
             return pending().await;
@@ -170,8 +170,8 @@ impl Station {
                 biased;
                 _ = roles.changed() => {}
                 never = self.ship_record(pair, incarnation) => return never,
-                never = self.ship_files(pair, Lot::Proofs) => return never,
-                never = self.ship_files(pair, Lot::Archive) => return never,
+                never = self.ship_files(pair, FileBatch::Proofs) => return never,
+                never = self.ship_files(pair, FileBatch::Archive) => return never,
                 never = watch => return never,
                 never = self.give_way_if_unfit(pair, token) => return never,
             }
@@ -213,15 +213,15 @@ impl Station {
         }
     }
 
-    async fn ship_files(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Infallible {
-        let mut changes = match lot {
-            Lot::Proofs => pair.proofs.subscribe(),
-            Lot::Archive => pair.archive.subscribe(),
+    async fn ship_files(self: &Arc<Self>, pair: &Pair, batch: FileBatch) -> Infallible {
+        let mut changes = match batch {
+            FileBatch::Proofs => pair.proofs.subscribe(),
+            FileBatch::Archive => pair.archive.subscribe(),
         };
         loop {
             changes.mark_unchanged();
             if pair
-                .attempt(lot.name(), self.supply(pair, lot))
+                .attempt(batch.name(), self.supply(pair, batch))
                 .await
                 .is_some()
             {
@@ -231,18 +231,18 @@ impl Station {
     }
 
     /// Returns once neither copy lacks anything.
-    async fn supply(self: &Arc<Self>, pair: &Pair, lot: Lot) -> Result<()> {
-        let _names = match lot {
-            Lot::Proofs => None,
-            Lot::Archive => Some(pair.names.lock().await),
+    async fn supply(self: &Arc<Self>, pair: &Pair, batch: FileBatch) -> Result<()> {
+        let _names = match batch {
+            FileBatch::Proofs => None,
+            FileBatch::Archive => Some(pair.names.lock().await),
         };
         loop {
-            let owed = match lot {
-                Lot::Proofs => Vec::new(),
-                Lot::Archive => self.compare_archives(pair).await?,
+            let owed = match batch {
+                FileBatch::Proofs => Vec::new(),
+                FileBatch::Archive => self.compare_archives(pair).await?,
             };
-            let items = self.blocking(move |station| station.list(lot)).await?;
-            let lacking: Vec<Item> = pair.other.call(Request::Offer(lot, items)).await?;
+            let items = self.blocking(move |station| station.list(batch)).await?;
+            let lacking: Vec<Item> = pair.other.call(Request::Offer(batch, items)).await?;
             if lacking.is_empty() && owed.is_empty() {
                 return Ok(());
             }

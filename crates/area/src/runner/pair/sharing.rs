@@ -11,13 +11,13 @@ use agent::Site;
 use anyhow::Result;
 use documents::{Document, Holdings, Id, Inventory};
 use station::inputs::{METER, TIE_SWITCHES};
-use station::state::{Event, TICK, Testimony};
+use station::state::{Event, NoteCitations, TICK};
 use tokio::time::{sleep, timeout};
 
 use super::messages::{Offer, Reply, Request, Role, Stock};
 use super::sender::UPDATE_EVERY;
 use super::{Pair, first};
-use crate::runner::{Station, lock};
+use crate::runner::{StationRunner, lock};
 
 /// A call carries at least one document, and otherwise no more than this.
 const BATCH_BYTES: usize = 256 << 20;
@@ -84,7 +84,7 @@ impl Pair {
     }
 }
 
-impl Station {
+impl StationRunner {
     /// Whether the other copy has no need of this one's bytes.
     pub(in crate::runner) fn is_passed_on(&self, id: &Id) -> bool {
         (self.pair.iter()).all(|it| it.heard.borrow().iter().any(|it| it.has_accepted(id)))
@@ -129,7 +129,7 @@ impl Station {
                 stock: stock.clone(),
                 clock: self.now().files,
             };
-            let reply: Reply = pair.other.call(Request::Share(offer)).await?;
+            let reply: Reply = pair.other.call(Request::OutputsLock(offer)).await?;
             wanted = reply.wanted;
             let is_told = own.spent_in(&reply.stock.inventory) == stock.spent
                 && first::strangers(&own, &reply.stock.inventory) == stock.strangers;
@@ -176,11 +176,11 @@ impl Station {
         }
     }
 
-    async fn testimony(self: &Arc<Self>, others: impl Iterator<Item = Id>) -> Testimony {
+    async fn note_citations(self: &Arc<Self>, others: impl Iterator<Item = Id>) -> NoteCitations {
         let own = self.kept.holdings();
         let all = own.documents().map(|it| it.id.clone()).chain(others);
         let networks = Vec::from_iter(all.filter(|it| !it.name.file.ends_with(".csv")));
-        self.ask(|it| it.testimony(networks)).await
+        self.ask(|it| it.note_citations(networks)).await
     }
 
     /// Only an active copy's verdict gets a document into the note, so that is a verdict too.
@@ -189,7 +189,7 @@ impl Station {
         let mut ids = Vec::from_iter(own.documents().map(|it| it.id.clone()));
         ids.retain(|it| !own.is_accepted(it));
         if !ids.is_empty() {
-            let note = self.testimony(std::iter::empty()).await;
+            let note = self.note_citations(std::iter::empty()).await;
             ids.retain(|it| note.vouches_for(it));
             self.kept.accept(ids).await?;
         }
@@ -202,8 +202,10 @@ impl Station {
         pair: &Pair,
         stock: &Stock,
         documents: Vec<Document>,
-    ) -> Result<Testimony> {
-        let note = self.testimony(stock.inventory.held.keys().cloned()).await;
+    ) -> Result<NoteCitations> {
+        let note = self
+            .note_citations(stock.inventory.held.keys().cloned())
+            .await;
         let before = self.kept.holdings();
         let saved = self.save_stock(stock, documents, &note).await;
         let own = self.kept.holdings();
@@ -223,7 +225,7 @@ impl Station {
         let replaced = self.kept.replaced().await.unwrap_or_default();
         *lock(&pair.replaced) = first::unsettled(&own, replaced);
         if own != before {
-            self.blocking(Station::judge).await;
+            self.blocking(StationRunner::judge).await;
         }
         if has_ties {
             self.post.send(Event::NoOtherSwitches);
@@ -235,7 +237,7 @@ impl Station {
         self: &Arc<Self>,
         theirs: &Stock,
         mut documents: Vec<Document>,
-        note: &Testimony,
+        note: &NoteCitations,
     ) -> std::io::Result<()> {
         if theirs.inventory.has_begun {
             self.keep_first_files().await?;
@@ -267,6 +269,6 @@ impl Station {
 /// What a fault says can't be saved.
 pub(super) const OTHERS: &str = "other copy's inputs";
 
-fn is_welcome(id: &Id, own: &Holdings, theirs: &Stock, note: &Testimony) -> bool {
+fn is_welcome(id: &Id, own: &Holdings, theirs: &Stock, note: &NoteCitations) -> bool {
     !first::is_first(id) || first::is_welcome(id, own, theirs, note)
 }

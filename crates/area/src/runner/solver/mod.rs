@@ -5,7 +5,7 @@ mod effort;
 mod leisure;
 mod pace;
 mod pages;
-mod ration;
+mod quota_budget;
 
 use std::ops::ControlFlow;
 use std::path::PathBuf;
@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use agent::Proof;
 use anyhow::ensure;
 use certificate::{Certified, Evidence, Spool};
-use proofs::archive::{self, Origin, PAGES, Private};
+use proofs::archive::{self, Origin, PAGES, PrivateProof};
 use station::search::Case;
 use station::{Config, inputs};
 use summariser::{Error, Run, Settings, WarmStart};
@@ -26,7 +26,7 @@ use cover::Cover;
 use effort::Effort;
 use pace::{Outlook, Pace, SHORT_RUN};
 use pages::{Damaged, Pages};
-use ration::Ration;
+use quota_budget::QuotaBudget;
 
 use super::lock;
 use crate::turns::Board;
@@ -53,7 +53,7 @@ pub struct Solver {
     /// The last coarse summary's, which keeps its pages while its proof is on the way to the disk.
     coarse: Mutex<Option<Evidence>>,
     cover: Mutex<Option<Cover>>,
-    pub(super) ration: Mutex<Ration>,
+    pub(super) quota_budget: Mutex<QuotaBudget>,
     settings: Settings,
     threads: Option<usize>,
     gate_waits: bool,
@@ -84,7 +84,7 @@ impl Solver {
             packs: Pages::new(&config.state),
             coarse: Mutex::default(),
             cover: Mutex::default(),
-            ration: Mutex::default(),
+            quota_budget: Mutex::default(),
             settings,
             threads: config.threads.map(|_| config.threads()),
             gate_waits: config.gate_waits,
@@ -106,7 +106,7 @@ impl Solver {
         to_gate: Option<Duration>,
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> Result<Proof, String> {
-        let wait = lock(&self.ration).wait(case.day.start, to_gate);
+        let wait = lock(&self.quota_budget).wait(case.day.start, to_gate);
         if !wait.is_zero() {
             tokio::time::sleep(wait).await;
         }
@@ -310,7 +310,7 @@ impl Solver {
         let inputs = case.revision.value.clone().map_err(anyhow::Error::msg)?;
         let proof = archive::proof_digest(inputs.files, &case.conditions, &evidence);
         let summary = certified.encoded().naming(proof);
-        lock(&self.ration).note(case.day.start, summary.len() as u64);
+        lock(&self.quota_budget).note(case.day.start, summary.len() as u64);
         let origin = self.archives.then(|| {
             anyhow::Ok(Origin {
                 files: inputs::area_files(&case.revision.files)?,
@@ -318,7 +318,7 @@ impl Solver {
                 summary: summary.clone().into(),
             })
         });
-        let private = Private {
+        let private = PrivateProof {
             evidence: evidence.into(),
             origin: origin.transpose()?,
         };

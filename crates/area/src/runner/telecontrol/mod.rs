@@ -1,6 +1,6 @@
 //! Answers an operator's gateway, which holds the area's own key as its other copy does.
 
-mod memento;
+mod last_move_file;
 mod readings;
 
 use std::convert::Infallible;
@@ -18,36 +18,36 @@ use summary::Digest;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use memento::Memento;
+use last_move_file::LastMoveFile;
 
-use super::{Station, lock};
+use super::{StationRunner, lock};
 
 /// How long a look waits for news. Each answer shows that the area still keeps its outputs true.
 const HOLD: Duration = Duration::from_millis(500);
 
-pub(crate) struct Counter {
-    station: Arc<Station>,
+pub(crate) struct RequestServer {
+    station: Arc<StationRunner>,
     /// One look and one delivery at a time, so a stuck disk holds two threads.
     turns: [Arc<Mutex<()>>; 2],
-    memento: Option<Memento>,
+    last_move_file: Option<LastMoveFile>,
 }
 
-impl Counter {
-    pub fn new(station: Arc<Station>) -> Self {
+impl RequestServer {
+    pub fn new(station: Arc<StationRunner>) -> Self {
         Self {
-            memento: Memento::open(&station),
+            last_move_file: LastMoveFile::open(&station),
             station,
             turns: Default::default(),
         }
     }
 
     pub async fn serve_locally(&self) -> Infallible {
-        let Some(memento) = &self.memento else {
+        let Some(last_move_file) = &self.last_move_file else {
             return self.listen().await;
         };
         tokio::select! {
             never = self.listen() => never,
-            never = memento.keep(&self.station) => never,
+            never = last_move_file.keep(&self.station) => never,
         }
     }
 
@@ -89,12 +89,12 @@ impl Counter {
             Readings::Switchgear(told) => self.take_switchgear(told.into()).await,
             Readings::Meter(rows) => {
                 let turn = turn.await;
-                let take = move |it: &Station| (it.take_meter(rows), turn).0;
+                let take = move |it: &StationRunner| (it.take_meter(rows), turn).0;
                 self.station.blocking(take).await
             }
             Readings::Charges(rows) => {
                 let turn = turn.await;
-                let take = move |it: &Station| (it.take_charges(&rows), turn).0;
+                let take = move |it: &StationRunner| (it.take_charges(&rows), turn).0;
                 self.station.blocking(take).await
             }
         }
@@ -119,7 +119,7 @@ impl Counter {
         let mut status = self.station.status.subscribe();
         loop {
             let turn = self.turns[0].clone().lock_owned().await;
-            let look = move |station: &Station| {
+            let look = move |station: &StationRunner| {
                 let _turn = turn;
                 station.outlook(came, seen)
             };
@@ -136,7 +136,7 @@ impl Counter {
     }
 }
 
-impl Station {
+impl StationRunner {
     /// It blocks while files are being replaced, so outputs that can't be withdrawn aren't vouched for.
     fn outlook(&self, came: Duration, seen: Option<Digest>) -> Outlook {
         let is_stopped = *lock(&self.is_stopped);

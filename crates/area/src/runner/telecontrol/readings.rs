@@ -8,9 +8,9 @@ use station::inputs::{Reading, table};
 use station::state::{Event, State};
 use station::telecontrol::Receipt;
 
-use crate::runner::Station;
+use crate::runner::StationRunner;
 
-impl Station {
+impl StationRunner {
     /// What date a reading gets. A trial's time is its cycle's.
     fn dates(&self) -> Result<impl Fn(Timestamp) -> Timestamp + use<>, String> {
         let setting = self.step(State::setting);

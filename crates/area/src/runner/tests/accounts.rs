@@ -180,8 +180,8 @@ async fn a_passed_period_keeps_a_battery_whose_next_row_is_bad() {
     }
 }
 
-/// One whose machine has a memory for the seal, at minute 1.
-async fn sealed() -> Plant {
+/// One whose machine has a memory for the timestamp, at minute 1.
+async fn timestamped() -> Plant {
     let mut plant = draining([1.0; 2]).await;
     fs::create_dir(plant.rig.station.config.state.join("memory")).unwrap();
     plant.restart();
@@ -192,7 +192,7 @@ async fn sealed() -> Plant {
 #[tokio::test]
 async fn a_stop_in_which_the_files_stood_is_booked_between_them_and_a_hold() {
     for (holds, minute) in [(false, 6.0), (true, 6.0), (true, 15.0)] {
-        let mut plant = sealed().await;
+        let mut plant = timestamped().await;
         let before = plant.mwh;
         plant.run_unwatched(at(0, minute));
         plant.mwh = if holds { before } else { plant.mwh };
@@ -206,7 +206,7 @@ async fn a_stop_in_which_the_files_stood_is_booked_between_them_and_a_hold() {
 }
 
 #[tokio::test]
-async fn the_seal_spares_no_stop_in_which_other_outputs_may_have_stood() {
+async fn the_timestamp_spares_no_stop_in_which_other_outputs_may_have_stood() {
     for cause in [
         "disk",
         "journal",
@@ -215,7 +215,7 @@ async fn the_seal_spares_no_stop_in_which_other_outputs_may_have_stood() {
         "another ran",
         "cut off",
     ] {
-        let mut plant = sealed().await;
+        let mut plant = timestamped().await;
         let files =
             ["journal", "outputs/now.csv"].map(|it| plant.rig.station.config.state.join(it));
         let snapshot = files.each_ref().map(|it| fs::read(it).unwrap());

@@ -81,7 +81,7 @@ async fn a_reading_that_the_coarse_summary_does_not_cover_gets_another() {
     drop(first);
     let coarse = coarse.await.expect("it has no coarse summary");
     let summary = summary::Summary::decode(&coarse.summary).unwrap();
-    let index = archive::Private::decode("the proof", &coarse.private)
+    let index = archive::PrivateProof::decode("the proof", &coarse.private)
         .unwrap()
         .evidence;
     let evidence = certificate::Evidence::from_bytes(&index, Some(&solver.pages)).unwrap();

@@ -49,7 +49,7 @@ async fn a_pass_is_followed_archived_and_verified_again() {
     assert_eq!(archived.summary().encode_naming(named), proof.summary);
     assert_eq!(digest, summary::Digest::of(&proof.summary));
     // Other inputs won't do, even if they prove the same summary.
-    let mut private = archive::Private::decode("", &fs::read(&file).unwrap()).unwrap();
+    let mut private = archive::PrivateProof::decode("", &fs::read(&file).unwrap()).unwrap();
     private.origin.as_mut().unwrap().files.settings.push(b'\n');
     fs::write(&file, private.encode().unwrap()).unwrap();
     let refusal = reprove(&file).unwrap_err().to_string();
@@ -239,7 +239,7 @@ fn the_checker_refuses_outputs_that_do_not_hold_a_fallback() {
 async fn an_area_that_stops_withdraws_its_outputs_unless_a_twin_keeps_them() {
     let rig = Rig::with_readings();
     rig.pass(-2.0).await;
-    let share = Share::take(&rig.station.outputs).unwrap();
+    let share = OutputsLock::take(&rig.station.outputs).unwrap();
     stop_early(&rig.station.config, "its port is taken");
     assert_near(&given(&rig, "now.csv"), &[2.5]);
     rig.station.stop(&share, "it is revoked");
@@ -253,8 +253,8 @@ async fn an_area_that_stops_withdraws_its_outputs_unless_a_twin_keeps_them() {
 async fn a_command_that_only_looks_keeps_no_outputs_past_a_stop() {
     let rig = Rig::with_readings();
     rig.pass(-1.5).await;
-    let share = Share::take(&rig.station.outputs).unwrap();
-    let _looking = Station::glance("a", &rig.station.config, &setting(1)).unwrap();
+    let share = OutputsLock::take(&rig.station.outputs).unwrap();
+    let _looking = StationRunner::glance("a", &rig.station.config, &setting(1)).unwrap();
     rig.station.stop(&share, "it was revoked");
     assert!(rig.told("now.csv", "farm").is_empty());
 }

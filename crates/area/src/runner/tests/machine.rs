@@ -21,7 +21,7 @@ pub struct Machine {
 }
 
 pub struct Process {
-    pub station: Arc<Station>,
+    pub station: Arc<StationRunner>,
     jobs: Mutex<Jobs>,
     /// While searches are held up, those that have been ordered.
     held_up: Mutex<Option<Vec<Job>>>,
@@ -35,7 +35,7 @@ pub fn finish<T: Send>(work: impl Future<Output = T> + Send) -> T {
 }
 
 /// Looks at the folder, judges what is kept, and saves the verdicts.
-pub fn take_in(station: &Arc<Station>) {
+pub fn take_in(station: &Arc<StationRunner>) {
     finish(async {
         // However slow the disk is, no test has to wait for a second look.
         station.inlet().look().await;
@@ -73,7 +73,7 @@ impl Machine {
         let kept = finish(Kept::open(folder)).unwrap();
         let mut solver = Solver::new(config, true);
         solver.board = self.board.unwrap_or(solver.board);
-        let (station, jobs) = Station::with_solver("a", config, around, kept, solver);
+        let (station, jobs) = StationRunner::with_solver("a", config, around, kept, solver);
         take_in(&station);
         Process {
             station,

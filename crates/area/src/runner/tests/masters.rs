@@ -65,12 +65,12 @@ async fn a_master_that_returns_with_a_restart_leaves_all_of_its_absence_booked()
 async fn the_registry_tells_a_wiped_area_that_it_had_a_master() {
     let mut plant = Plant::under_control().await;
     let carriers = |plant: &Plant| plant.rig.station.step(|it| it.record()).carriers;
-    let mut witnessed = state::Note::default();
-    witnessed.carriers = carriers(&plant);
-    let witnessed = state::Note::decode(&witnessed.encode());
+    let mut noted = state::Note::default();
+    noted.carriers = carriers(&plant);
+    let noted = state::Note::decode(&noted.encode());
     plant.lose_state();
     plant.restart();
-    plant.rig.station.post.send(Event::Noted(witnessed));
+    plant.rig.station.post.send(Event::Noted(noted));
     plant.read();
     plant.pass_fallback(1.5).await;
     plant.go_to(1, 5.0);

@@ -62,7 +62,7 @@ impl Copies {
 
     /// The standby hears the active copy's note, and claims the area.
     async fn take_over(&self) {
-        let note = self.active.station.step(State::to_witness).unwrap();
+        let note = self.active.station.step(State::to_note).unwrap();
         self.standby.station.hear_inputs(&note.encode());
         self.standby.station.take_over(2, 0).await;
         self.standby.study(&setting(0));

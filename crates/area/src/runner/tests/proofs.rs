@@ -1,6 +1,6 @@
 //! An area's own files: what it keeps, what it removes, and whose folders it may use.
 
-mod depot;
+mod uploader;
 
 use super::*;
 
@@ -44,7 +44,7 @@ async fn damage_in_the_state_never_replaces_an_archived_page() {
     // The next summary keeps one of the two periods, and the page of the other is then damaged.
     rig.put("profiles.csv", &forecast([0.5, 1.0, 1.0, 1.0]));
     let second = rig.prove().await;
-    let index = archive::Private::decode("", &second.private)
+    let index = archive::PrivateProof::decode("", &second.private)
         .unwrap()
         .evidence;
     let evidence = certificate::Evidence::from_bytes(&index, pack.parent()).unwrap();

@@ -297,13 +297,13 @@ fn an_outage_above_the_header_is_refused_and_a_title_is_not() {
 #[tokio::test]
 async fn summaries_count_against_the_quota_and_wait_when_little_is_left() {
     let rig = Rig::with_readings();
-    let (case, ration) = (
+    let (case, quota_budget) = (
         rig.study(&setting(0)).study.unwrap().day,
-        &rig.station.solver.ration,
+        &rig.station.solver.quota_budget,
     );
-    let must_wait = || lock(ration).wait(start(), None) > Duration::from_mins(1);
-    lock(ration).note(start(), ledger::MAX_BYTES_PER_CYCLE);
-    lock(ration).note(start(), 0);
+    let must_wait = || lock(quota_budget).wait(start(), None) > Duration::from_mins(1);
+    lock(quota_budget).note(start(), ledger::MAX_BYTES_PER_CYCLE);
+    lock(quota_budget).note(start(), 0);
     assert!(!must_wait());
     rig.station.summarise(&case, None).await.unwrap();
     assert!(must_wait());
@@ -318,12 +318,14 @@ async fn summaries_count_against_the_quota_and_wait_when_little_is_left() {
 #[tokio::test]
 async fn a_restart_remembers_how_much_of_the_quota_is_used() {
     let mut rig = Rig::with_readings();
-    lock(&rig.station.solver.ration).note(start(), ledger::MAX_BYTES_PER_CYCLE);
-    lock(&rig.station.solver.ration).note(start(), 0);
+    lock(&rig.station.solver.quota_budget).note(start(), ledger::MAX_BYTES_PER_CYCLE);
+    lock(&rig.station.solver.quota_budget).note(start(), 0);
     for _ in 0..2 {
         let case = rig.study(&setting(0)).study.unwrap().day;
         rig.station.summarise(&case, None).await.unwrap();
-        assert!(lock(&rig.station.solver.ration).wait(start(), None) > Duration::from_mins(1));
+        assert!(
+            lock(&rig.station.solver.quota_budget).wait(start(), None) > Duration::from_mins(1)
+        );
         rig.guard();
         rig.restart();
     }

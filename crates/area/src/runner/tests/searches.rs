@@ -87,7 +87,7 @@ async fn an_alarm_has_its_shortfall_before_a_slow_search_ends() {
     assert!(plant.rig.guard().unwrap().shortfall_mw > 1.5);
 }
 
-/// Gates that are closed early leave a course for each period ahead. The load then changes in all.
+/// Gates that are closed early leave an execution for each period ahead. The load then changes in all.
 async fn six_periods_made_wrong() -> Plant {
     let mut plant = Plant::new([2.0; 2], [0.0; 2]);
     for _ in 0..6 {

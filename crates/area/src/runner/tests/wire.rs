@@ -7,7 +7,7 @@ use super::*;
 
 /// It leads to the station in it. With none, the link is down.
 pub struct Wire {
-    end: Mutex<Option<Arc<Station>>>,
+    end: Mutex<Option<Arc<StationRunner>>>,
     /// How long a request is under way.
     delay: Duration,
 }

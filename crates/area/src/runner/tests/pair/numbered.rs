@@ -167,7 +167,7 @@ async fn a_claimant_that_lacks_a_noted_list_holds_until_that_or_a_higher_one_com
         assert_eq!(alarms, [OUTAGES, "outputs"]);
         standby.put_as(name, text);
         assert_eq!(standby.digest().is_ok(), is_enough, "{name}");
-        let note = standby.station.step(State::to_witness).unwrap();
+        let note = standby.station.step(State::to_note).unwrap();
         assert!(note.highest(OUTAGES) >= Some(Revision::numbered(5)));
     }
 }
@@ -177,7 +177,7 @@ async fn two_copies_that_both_lack_a_noted_list_go_on_knowing_it() {
     let lost = Copies::in_step("id").await.active;
     lost.put_as("outages@5.csv", FARM_IS_OUT);
     let copies = Copies::in_step("id").await;
-    let note = lost.station.step(State::to_witness).unwrap().encode();
+    let note = lost.station.step(State::to_note).unwrap().encode();
     copies.active.station.hear_inputs(&note);
     copies.active.put(OUTAGES, "id\n");
     copies.ship().await;

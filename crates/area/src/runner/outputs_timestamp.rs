@@ -1,7 +1,7 @@
 //! Shows a later process since when the output files have stood.
 //!
 //! Nothing on the disk can, since an old disk looks like that of a process that was killed earlier. So the
-//! seal is in the machine's memory, which a rollback of the disk leaves alone, and a boot clears.
+//! timestamp is in the machine's memory, which a rollback of the disk leaves alone, and a boot clears.
 
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
@@ -14,20 +14,20 @@ use summary::Digest;
 
 use crate::turns::open_own;
 
-pub struct Seal {
+pub struct OutputsTimestamp {
     file: PathBuf,
     outputs: PathBuf,
     boot: String,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
-struct Imprint {
+struct Fingerprint {
     boot: String,
     /// Each file's inode, and its times of change and of modification.
     files: [Option<(u64, [i64; 4])>; 2],
 }
 
-impl Seal {
+impl OutputsTimestamp {
     pub fn new(memory: &Path, outputs: &Path, boot: &str) -> Self {
         let outputs = std::path::absolute(outputs).unwrap_or_else(|_| outputs.into());
         let name = Digest::of(outputs.as_os_str().as_encoded_bytes());
@@ -38,13 +38,13 @@ impl Seal {
         }
     }
 
-    fn imprint(&self) -> Imprint {
+    fn fingerprint(&self) -> Fingerprint {
         let of_file = |name| {
             let it = self.outputs.join(name).metadata().ok()?;
             let times = [it.ctime(), it.ctime_nsec(), it.mtime(), it.mtime_nsec()];
             Some((it.ino(), times))
         };
-        Imprint {
+        Fingerprint {
             boot: self.boot.clone(),
             files: [RUNNING, NOW].map(of_file),
         }
@@ -56,7 +56,7 @@ impl Seal {
     }
 
     pub fn set(&self, at: Moment) -> io::Result<()> {
-        let bytes = postcard::to_stdvec(&(at, self.imprint())).expect("it is plain data");
+        let bytes = postcard::to_stdvec(&(at, self.fingerprint())).expect("it is plain data");
         open_own(&self.file)?.write_all(&bytes)
     }
 
@@ -64,7 +64,7 @@ impl Seal {
     pub fn unbroken_since(&self) -> Option<Moment> {
         let (file, mut bytes) = (Some(&self.file).filter(|it| it.exists())?, Vec::new());
         open_own(file).ok()?.read_to_end(&mut bytes).ok()?;
-        let (at, imprint) = postcard::from_bytes(&bytes).ok()?;
-        (self.imprint() == imprint).then_some(at)
+        let (at, fingerprint) = postcard::from_bytes(&bytes).ok()?;
+        (self.fingerprint() == fingerprint).then_some(at)
     }
 }

@@ -5,7 +5,7 @@ mod seeded;
 use std::ops::Range;
 use std::path::Path;
 
-use ::proofs::depot::{Depot, retrieve};
+use ::proofs::uploader::{ArchiveUploader, retrieve};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use objects::Store;
@@ -20,13 +20,13 @@ impl Rig {
         }
     }
 
-    fn depot(&self) -> Depot {
-        Depot::open("t", self.depot_config().upload_settings())
+    fn uploader(&self) -> ArchiveUploader {
+        ArchiveUploader::open("t", self.uploader_config().upload_settings())
             .unwrap()
             .unwrap()
     }
 
-    fn depot_config(&self) -> Config {
+    fn uploader_config(&self) -> Config {
         fs::create_dir_all(self.folder.path().join("store")).unwrap();
         let mut config = self.station.config.clone();
         (config.archive_store, config.archive_days) = (Some(self.store()), Some(2.0));
@@ -73,13 +73,13 @@ async fn a_proof_with_a_page_that_cannot_be_read_is_a_fault_and_is_not_pruned() 
     let sound = fs::read(&pack).unwrap();
     fs::write(&pack, [&[!sound[0]], &sound[1..]].concat()).unwrap();
     rig.age_the_archive();
-    let mut depot = rig.depot();
-    let outcome = depot.tidy();
+    let mut uploader = rig.uploader();
+    let outcome = uploader.tidy();
     assert!(pack.exists() && archive.join("cycle-1.proof").exists());
     assert!(outcome.is_err() && rig.retrieve(1).is_err());
 
     fs::write(&pack, sound).unwrap();
-    depot.tidy().unwrap();
+    uploader.tidy().unwrap();
     assert!(!archive.join("cycle-1.proof").exists());
     rig.retrieve(1).unwrap();
 }
@@ -112,7 +112,7 @@ async fn a_proof_that_is_archived_during_a_pruning_keeps_its_pages() {
     rig.reprove(1, rig.prove().await).await;
     let (second, folder) = (rig.prove().await.private, rig.folder.path().to_owned());
     rig.age_the_archive();
-    let (mut depot, area) = (rig.depot(), rig.station.area.clone());
+    let (mut uploader, area) = (rig.uploader(), rig.station.area.clone());
     let archive = move || {
         archive::keep(
             &folder.join("archive"),
@@ -123,8 +123,8 @@ async fn a_proof_that_is_archived_during_a_pruning_keeps_its_pages() {
         )
         .unwrap();
     };
-    depot.use_store(Arc::new(Meanwhile(rig.store().open().unwrap(), archive)));
-    depot.tidy().unwrap();
+    uploader.use_store(Arc::new(Meanwhile(rig.store().open().unwrap(), archive)));
+    uploader.tidy().unwrap();
     assert!(!rig.folder.path().join("archive/cycle-1.proof").exists());
     reprove(&rig.folder.path().join("archive/cycle-2.proof")).unwrap();
 }
@@ -132,28 +132,28 @@ async fn a_proof_that_is_archived_during_a_pruning_keeps_its_pages() {
 #[tokio::test]
 async fn whatever_a_store_loses_is_sent_again() {
     let rig = Rig::with_readings();
-    let (mut depot, store) = (rig.depot(), rig.folder.path().join("store/t"));
+    let (mut uploader, store) = (rig.uploader(), rig.folder.path().join("store/t"));
     for cycle in 1..=3 {
         rig.reprove(cycle, rig.prove().await).await;
     }
-    depot.tidy().unwrap();
+    uploader.tidy().unwrap();
     fs::remove_file(store.join("cycle-2.proof")).unwrap();
-    depot.tidy().unwrap();
+    uploader.tidy().unwrap();
     rig.retrieve(2).unwrap();
     fs::write(&files_in(&store.join("pages"))[0], "rot").unwrap();
-    (0..15).for_each(|_| depot.tidy().unwrap());
+    (0..15).for_each(|_| uploader.tidy().unwrap());
     (1..=3).for_each(|cycle| rig.retrieve(cycle).unwrap());
 }
 
 #[tokio::test]
 async fn a_new_proof_is_stored_whole_though_the_store_has_lost_the_pages_that_it_shares() {
     let rig = Rig::with_readings();
-    let mut depot = rig.depot();
+    let mut uploader = rig.uploader();
     rig.reprove(1, rig.prove().await).await;
-    depot.tidy().unwrap();
+    uploader.tidy().unwrap();
     fs::remove_dir_all(rig.folder.path().join("store/t/pages")).unwrap();
     rig.reprove(2, rig.prove().await).await;
-    depot.tidy().unwrap();
+    uploader.tidy().unwrap();
     rig.retrieve(2).unwrap();
 }
 
@@ -172,10 +172,10 @@ async fn a_new_proof_does_not_wait_for_a_backlog() {
         }
         assert!(proof("store/t", 5).exists() || !proof("store/t", 2).exists());
     };
-    let mut depot = rig.depot();
-    depot.stint = Duration::ZERO;
-    depot.use_store(Arc::new(Meanwhile(rig.store().open().unwrap(), archive)));
-    depot.tidy().unwrap();
+    let mut uploader = rig.uploader();
+    uploader.stint = Duration::ZERO;
+    uploader.use_store(Arc::new(Meanwhile(rig.store().open().unwrap(), archive)));
+    uploader.tidy().unwrap();
     (1..=5).for_each(|cycle| rig.retrieve(cycle).unwrap());
 }
 
@@ -186,8 +186,8 @@ async fn a_stored_proof_keeps_its_name_against_a_copy_that_is_unsure_and_regains
     other.put("profiles.csv", &forecast([0.5; 4]));
     other.reprove(1, other.prove().await).await;
     let stored = || fs::read(live.folder.path().join("store/t/cycle-1.proof")).unwrap();
-    let (mut depot, mut others) = (live.depot(), other.depot());
-    depot.tidy().unwrap();
+    let (mut uploader, mut others) = (live.uploader(), other.uploader());
+    uploader.tidy().unwrap();
     let right = stored();
     others.use_store(live.store().open().unwrap());
     for is_sure in [false, true] {
@@ -195,6 +195,6 @@ async fn a_stored_proof_keeps_its_name_against_a_copy_that_is_unsure_and_regains
         others.tidy().unwrap();
         assert_eq!(stored() != right, is_sure);
     }
-    (0..5).for_each(|_| depot.tidy().unwrap());
+    (0..5).for_each(|_| uploader.tidy().unwrap());
     assert!(stored() == right);
 }

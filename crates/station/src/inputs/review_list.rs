@@ -1,4 +1,4 @@
-//! The documents that one hearing goes through, and the verdict on each.
+//! The documents that one review goes through, and the verdict on each.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,7 +28,7 @@ pub struct First {
     pub doubts: BTreeMap<String, String>,
 }
 
-pub struct Docket<'a> {
+pub struct ReviewList<'a> {
     /// By file, in rising revision.
     pub by_file: BTreeMap<&'a str, Vec<&'a Document>>,
     /// Those that are kept as accepted.
@@ -47,7 +47,7 @@ pub struct Docket<'a> {
     pub may_relent: bool,
 }
 
-impl<'a> Docket<'a> {
+impl<'a> ReviewList<'a> {
     pub fn of(&self, file: &str) -> impl DoubleEndedIterator<Item = &'a Document> {
         self.by_file.get(file).into_iter().flatten().copied()
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Alarm;
-use crate::outputs::Told;
+use crate::outputs::PeriodRows;
 use crate::record::Orders;
 use crate::search::{Case, Decision, Rest, Search};
 
@@ -34,7 +34,7 @@ struct Running {
 }
 
 /// One cycle's orders, and how they are being carried out. Times are by the boot clock.
-pub struct Course {
+pub struct Execution {
     pub orders: Arc<Orders>,
     /// What its files should have. `None` until this process has made one.
     pub decision: Option<Decision>,
@@ -42,7 +42,7 @@ pub struct Course {
     pub doubt: Option<Duration>,
     /// Since when the outputs that it last replaced had been wrong. Zero if they weren't, so no time is left.
     pub moved_for: Duration,
-    /// Whether it has changed since the courses were last judged by each other's decisions.
+    /// Whether it has changed since the executions were last judged by each other's decisions.
     pub has_news: bool,
     /// Since when its later periods have been for older input.
     stale: Option<Duration>,
@@ -58,17 +58,17 @@ pub struct Course {
     /// Oldest first.
     searches: Vec<Running>,
     /// What the last process left, until a search has judged it.
-    inherited: Option<Arc<Told>>,
+    inherited: Option<Arc<PeriodRows>>,
 }
 
-impl Course {
+impl Execution {
     pub fn new(
         orders: Arc<Orders>,
         offer: Option<Decision>,
-        inherited: Option<Arc<Told>>,
+        inherited: Option<Arc<PeriodRows>>,
         now: Duration,
     ) -> Self {
-        let mut course = Self {
+        let mut execution = Self {
             decision: None,
             doubt: Some(now),
             moved_for: Duration::ZERO,
@@ -83,10 +83,10 @@ impl Course {
             inherited,
             orders,
         };
-        if course.orders.schedule.is_none() {
-            course.take(Decision::hold(&course.orders, None));
+        if execution.orders.schedule.is_none() {
+            execution.take(Decision::hold(&execution.orders, None));
         }
-        course
+        execution
     }
 
     fn take(&mut self, mut decision: Decision) {
@@ -234,7 +234,7 @@ impl Course {
             .or(decision.shortfall.as_ref())
     }
 
-    /// Whether it needs a search. Only the newest course has later periods in the files.
+    /// Whether it needs a search. Only the newest execution has later periods in the files.
     pub fn is_wanting(&self, is_newest: bool) -> bool {
         let is_unfinished = is_newest && self.decision.iter().any(|it| !it.is_final());
         self.case

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use agent::{Proof, Setting};
 use certificate::Evidence;
-use proofs::archive::Private;
+use proofs::archive::PrivateProof;
 use proofs::store::{decode_proof, proof_path};
 use station::inputs::AGEING;
 use station::record::{Model, Proved};
@@ -13,10 +13,10 @@ use station::state::{Event, State};
 use summary::{Digest, Summary};
 
 use super::Pair;
-use crate::runner::Station;
+use crate::runner::StationRunner;
 
-impl Station {
-    pub(in crate::runner) fn bequeath(&self, case: &Case, proof: &Proof) {
+impl StationRunner {
+    pub(in crate::runner) fn leave_for_successor(&self, case: &Case, proof: &Proof) {
         if self.pair.is_some() {
             self.post.send(Event::Proved(Arc::new(Proved {
                 digest: Digest::of(&proof.summary),
@@ -54,7 +54,7 @@ impl Station {
         let case = case.filter(|it| it.study() == proved.study)?;
 
         let private = decode_proof(&self.around.disk.read(&proof_path(cycle, digest)).ok()??)?;
-        let Private { evidence, origin } = Private::decode("the proof", &private).ok()?;
+        let PrivateProof { evidence, origin } = PrivateProof::decode("the proof", &private).ok()?;
         let evidence = Evidence::from_bytes(&evidence, Some(&self.solver.pages)).ok()?;
         let summary = Summary::decode(&proved.summary).ok()?;
         let can_be_archived = origin.is_some() || self.config.archive.is_none();

@@ -319,7 +319,7 @@ fn a_store_that_takes_anothers_id_gets_neither_its_points_nor_its_reading() {
         let study = plant.rig.study(&plant.registry).study;
         study.map(|it| it.day.idle.contains(&"storage:0".into()))
     };
-    let [mill, yard] =
+    let [mill, overlay] =
         ["2,battery,1,0,,2", "3,battery,2,0,,4"].map(|it| format!("storage:0,{it},0.5,,,"));
     deliver(&plant.rig, &mill);
     wire(&plant.rig, 7);
@@ -329,9 +329,9 @@ fn a_store_that_takes_anothers_id_gets_neither_its_points_nor_its_reading() {
         .for_each(|it| deliver(&plant.rig, it));
     assert_eq!(is_idle(&plant), Ok(false));
 
-    deliver(&plant.rig, &yard);
+    deliver(&plant.rig, &overlay);
     assert!(is_idle(&plant).unwrap_err().contains("would become"));
-    ["", &yard]
+    ["", &overlay]
         .into_iter()
         .for_each(|it| deliver(&plant.rig, it));
     plant.rig.restart();

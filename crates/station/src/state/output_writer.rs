@@ -8,7 +8,7 @@ use jiff::Timestamp;
 
 use super::{Job, PATIENCE, State};
 use crate::Urgency;
-use crate::outputs::{DayFiles, Draft, Output, Told, Writing, Written};
+use crate::outputs::{DayFiles, Draft, Output, PeriodRows, Writing, Written};
 use crate::record::Entry;
 use crate::record::gain::{Gains, either};
 
@@ -30,7 +30,7 @@ struct UnderWay {
 
 /// `None` is a file that this process has not written, or could not.
 #[derive(Default)]
-pub struct Desk {
+pub struct OutputWriter {
     running: Option<Vec<Arc<Output>>>,
     pub now: Option<Arc<Output>>,
     day: Option<Day>,
@@ -58,7 +58,7 @@ fn is_like(own: &Arc<Output>, other: &Arc<Output>) -> bool {
     Arc::ptr_eq(own, other) || own.starts_like(other)
 }
 
-impl Desk {
+impl OutputWriter {
     /// The outputs that the files have, in order.
     pub fn standing(&self) -> impl Iterator<Item = &Arc<Output>> {
         self.running.iter().flatten().chain(&self.now)
@@ -174,21 +174,23 @@ impl State {
             .decisions()
             .map(|it| it.iter().map(|it| it.output.clone()).collect());
         match outputs {
-            Some(outputs) if self.desk.writing.is_none() => self.write_outputs(outputs, is_tick),
-            Some(outputs) if self.desk.watch_writing(&outputs, self.now.steady) => {
+            Some(outputs) if self.output_writer.writing.is_none() => {
+                self.write_outputs(outputs, is_tick)
+            }
+            Some(outputs) if self.output_writer.watch_writing(&outputs, self.now.steady) => {
                 self.booking.look_again();
                 self.book(self.now.steady);
             }
             _ => {}
         }
         self.watch_journal();
-        if self.is_ready() && !self.desk.is_changing() {
+        if self.is_ready() && !self.output_writer.is_changing() {
             self.start_searches();
         }
     }
 
     fn watch_journal(&mut self) {
-        let (save, now) = (&mut self.desk.save, self.now.steady);
+        let (save, now) = (&mut self.output_writer.save, self.now.steady);
         save.take_if(|it| Some(it.0) != self.saving.under_way);
         *save = save.or(self.saving.under_way.map(|it| (it, now + HUNG_AFTER)));
         if save.is_some_and(|it| now >= it.1) {
@@ -198,53 +200,53 @@ impl State {
 
     /// Whether `running.csv` may be there, with rows that it should not have.
     pub fn has_lost_running(&self) -> bool {
-        self.desk.running.is_none() && self.desk.failures[0].is_some()
+        self.output_writer.running.is_none() && self.output_writer.failures[0].is_some()
     }
 
     fn write_outputs(&mut self, outputs: Vec<Arc<Output>>, is_tick: bool) {
         let is_live = self.record.orders.last().is_some_and(|it| it.is_live);
         let writer = self.writer();
-        let (desk, now) = (&mut self.desk, self.now.steady);
+        let (output_writer, now) = (&mut self.output_writer, self.now.steady);
         let newest = outputs.last().expect("there is a decision");
-        let is_news =
-            desk.tried.len() != outputs.len() || !outputs.iter().all(|it| desk.has_tried(it));
-        let may_try = desk
+        let is_news = output_writer.tried.len() != outputs.len()
+            || !outputs.iter().all(|it| output_writer.has_tried(it));
+        let may_try = output_writer
             .failures
             .each_ref()
             .map(|it| it.is_none() || is_tick || is_news);
         if !may_try[0] {
             return;
         }
-        let changes = desk.changes(&outputs);
+        let changes = output_writer.changes(&outputs);
 
-        let drafted = desk.draft.take_if(|it| it.1.is_some());
+        let drafted = output_writer.draft.take_if(|it| it.1.is_some());
         let mut day = drafted
             .filter(|it| Arc::ptr_eq(&it.0, newest))
             .and_then(|it| it.1);
         let mut draft = None;
-        if desk.has_day(newest) {
-            desk.doubt = None;
+        if output_writer.has_day(newest) {
+            output_writer.doubt = None;
         } else if day.is_none() {
             // A trial's last day stays true. New orders can wait for other areas' results.
-            let is_same_cycle = desk
+            let is_same_cycle = output_writer
                 .day
                 .as_ref()
                 .is_some_and(|it| it.0.cycle == newest.cycle);
-            let is_cut = desk
+            let is_cut = output_writer
                 .day
                 .as_ref()
                 .is_some_and(|it| Arc::ptr_eq(&it.0, newest));
-            let is_inherited = desk.day.is_none() && !self.steering.found.is_empty();
-            let may_be_wrong =
-                !is_cut && (is_same_cycle || is_inherited || is_live && desk.day.is_some());
-            desk.doubt = may_be_wrong.then(|| desk.doubt.unwrap_or(now));
-            let is_late = desk.deadline().is_some_and(|it| now >= it)
-                || desk.failures[1].is_some() && !is_cut;
+            let is_inherited = output_writer.day.is_none() && !self.steering.found.is_empty();
+            let may_be_wrong = !is_cut
+                && (is_same_cycle || is_inherited || is_live && output_writer.day.is_some());
+            output_writer.doubt = may_be_wrong.then(|| output_writer.doubt.unwrap_or(now));
+            let is_late = output_writer.deadline().is_some_and(|it| now >= it)
+                || output_writer.failures[1].is_some() && !is_cut;
             day = (newest.outputs.len() <= 1 || is_late).then_some(DayFiles::First);
             if newest.outputs.len() <= 1 {
-                desk.failures[1] = None;
-            } else if desk.draft.is_none() && may_try[1] {
-                desk.draft = Some((newest.clone(), None));
+                output_writer.failures[1] = None;
+            } else if output_writer.draft.is_none() && may_try[1] {
+                output_writer.draft = Some((newest.clone(), None));
                 let urgency = if is_same_cycle {
                     Urgency::Verification
                 } else {
@@ -255,12 +257,12 @@ impl State {
         }
 
         // Each tick also finds a file that somebody has removed.
-        let is_renamed = writer.is_some() && writer != desk.named;
+        let is_renamed = writer.is_some() && writer != output_writer.named;
         if is_news || is_renamed || changes.contains(&true) || day.is_some() || is_tick && is_live {
             let after = day
                 .as_ref()
                 .map(|it| (newest.clone(), matches!(it, DayFiles::Drafted(_))));
-            desk.writing = Some(UnderWay {
+            output_writer.writing = Some(UnderWay {
                 outputs: outputs.clone(),
                 day: after,
                 writer,
@@ -286,45 +288,50 @@ impl State {
     }
 
     pub(super) fn take_written(&mut self, written: Written, at: Duration) {
-        let desk = &mut self.desk;
+        let output_writer = &mut self.output_writer;
         let UnderWay {
             outputs,
             day,
             changes,
             writer,
             due,
-        } = desk.writing.take().expect("it was ordered");
+        } = output_writer.writing.take().expect("it was ordered");
         let (newest, earlier) = outputs.split_last().expect("there was a decision");
         let stands = |part: &Option<Result<(), String>>| !matches!(part, Some(Err(_)));
-        let before = [desk.running.take(), desk.now.take().map(|it| vec![it])];
+        let before = [
+            output_writer.running.take(),
+            output_writer.now.take().map(|it| vec![it]),
+        ];
         let mut is_inherited = false;
         for (file, before) in before.into_iter().enumerate() {
             match written.are_stuck[file] {
-                true => desk.stuck[file].extend(before.into_iter().flatten()),
-                false => (desk.stuck[file], desk.are_own[file]) = (Vec::new(), true),
+                true => output_writer.stuck[file].extend(before.into_iter().flatten()),
+                false => {
+                    (output_writer.stuck[file], output_writer.are_own[file]) = (Vec::new(), true)
+                }
             }
-            is_inherited |= !desk.are_own[file];
+            is_inherited |= !output_writer.are_own[file];
         }
-        desk.running = stands(&written.running).then(|| earlier.to_vec());
-        desk.now = stands(&written.now).then(|| newest.clone());
+        output_writer.running = stands(&written.running).then(|| earlier.to_vec());
+        output_writer.now = stands(&written.now).then(|| newest.clone());
         if written.day.is_some() {
-            (desk.day, desk.doubt) = (day.filter(|_| stands(&written.day)), None);
-        } else if desk.now.is_none() || written.now.is_some() && !changes[1] {
-            desk.day = None;
+            (output_writer.day, output_writer.doubt) = (day.filter(|_| stands(&written.day)), None);
+        } else if output_writer.now.is_none() || written.now.is_some() && !changes[1] {
+            output_writer.day = None;
         }
         if written.writer.is_some() {
-            desk.named = writer.filter(|_| stands(&written.writer));
+            output_writer.named = writer.filter(|_| stands(&written.writer));
         }
         let is_news = due.is_none()
             || written.running.is_some()
             || written.writer.is_some()
             || written.now.is_some()
-            || !outputs.iter().all(|it| desk.has_tried(it));
-        desk.failures[0] = [written.running, written.now, written.day, written.writer]
+            || !outputs.iter().all(|it| output_writer.has_tried(it));
+        output_writer.failures[0] = [written.running, written.now, written.day, written.writer]
             .into_iter()
             .find_map(|it| it?.err());
-        desk.tried = outputs;
-        if writer.is_some() && [self.desk.named, self.writer()] == [writer; 2] {
+        output_writer.tried = outputs;
+        if writer.is_some() && [self.output_writer.named, self.writer()] == [writer; 2] {
             self.booking.note_named(at);
         }
         if is_news && !self.is_waiting() {
@@ -336,12 +343,12 @@ impl State {
 
     fn note_rows(&mut self) {
         for orders in self.record.orders.clone().iter().filter(|it| it.is_live) {
-            let rows = (self.desk.standing())
+            let rows = (self.output_writer.standing())
                 .find(|it| it.start == orders.start)
-                .and_then(|it| Told::by(it));
+                .and_then(|it| PeriodRows::by(it));
             let rows = rows.map(Arc::new);
             if rows.as_ref() != self.record.told.get(&orders.start) {
-                self.note(Entry::Told(orders.start, rows));
+                self.note(Entry::PeriodRows(orders.start, rows));
             }
         }
     }

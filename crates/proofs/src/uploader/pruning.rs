@@ -8,10 +8,10 @@ use anyhow::{Context, Result};
 use disk::Disk;
 use summary::Digest;
 
-use super::{Depot, LOOK_EVERY, RECEIPTS, ReadBack, Verified};
-use crate::archive::{PAGES, Private, in_turn, note_pruned, refers_to};
+use super::{ArchiveUploader, LOOK_EVERY, RECEIPTS, ReadBack, Verified};
+use crate::archive::{PAGES, PrivateProof, in_turn, note_pruned, refers_to};
 
-impl Depot {
+impl ArchiveUploader {
     /// Takes them from the last on. A backlog is left for later looks, so that new proofs don't wait.
     pub(super) fn prune(&self, mut old: Vec<String>) -> Result<()> {
         let (began, mut outcome) = (Instant::now(), Ok(()));
@@ -51,7 +51,8 @@ impl Depot {
             } else if let Some(receipt) = self.saved_receipt(&name, modified) {
                 unused.retain(|it| !receipt.page_files.contains(it));
             } else {
-                let index = Private::decode(&name, &fs::read(self.archive.join(&name))?)?.evidence;
+                let index =
+                    PrivateProof::decode(&name, &fs::read(self.archive.join(&name))?)?.evidence;
                 unused.retain(|it| !refers_to(&index, it));
             }
         }

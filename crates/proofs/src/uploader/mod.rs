@@ -24,9 +24,9 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 use tokio::sync::watch;
 
-use crate::archive::{PAGES, Private, name_aside};
+use crate::archive::{PAGES, PrivateProof, name_aside};
 
-const PARCEL: Format = Format {
+const STORED_PROOF: Format = Format {
     name: "stored proof",
     version: 1,
 };
@@ -51,14 +51,14 @@ type Proofs = BTreeSet<(SystemTime, String)>;
 type ReadBack = BTreeSet<Digest>;
 
 #[derive(PartialEq, Serialize, Deserialize)]
-struct Parcel {
+struct StoredProof {
     proof: ByteBuf,
     /// Each one's file, and its offset there.
     pages: BTreeSet<(String, u64, Digest)>,
 }
 
 /// A proof that the store has given back, with every page. Nothing else may be pruned.
-struct Verified(Parcel);
+struct Verified(StoredProof);
 
 /// It only spares sending the proof again.
 #[derive(Serialize, Deserialize)]
@@ -70,12 +70,12 @@ struct Receipt {
 }
 
 /// One area's part of a store. Every call blocks.
-struct Shelf {
+struct AreaObjects {
     store: Arc<dyn Store>,
     area: String,
 }
 
-impl Shelf {
+impl AreaObjects {
     fn get(&self, name: &str) -> Result<Option<Bytes>> {
         Ok(block_on(
             self.store.get(&format!("{}/{name}", self.area), None),
@@ -106,16 +106,20 @@ impl Shelf {
 
     /// Whether that name has a whole proof, and no other than `meant`.
     fn has_whole(&self, name: &str, meant: Option<Vec<u8>>) -> Result<bool> {
-        let Some(Ok(parcel)) = self.get(name)?.map(|it| PARCEL.decode::<Parcel>(name, &it)) else {
+        let Some(Ok(stored_proof)) = self
+            .get(name)?
+            .map(|it| STORED_PROOF.decode::<StoredProof>(name, &it))
+        else {
             return Ok(false);
         };
-        let is_meant = meant.is_none_or(|it| it == *parcel.proof);
-        (parcel.pages.iter()).try_fold(is_meant, |all, it| Ok(all && self.page(it.2)?.is_some()))
+        let is_meant = meant.is_none_or(|it| it == *stored_proof.proof);
+        (stored_proof.pages.iter())
+            .try_fold(is_meant, |all, it| Ok(all && self.page(it.2)?.is_some()))
     }
 
-    fn bring_pages(&self, parcel: &Parcel, to: &dyn Disk) -> Result<()> {
+    fn bring_pages(&self, stored_proof: &StoredProof, to: &dyn Disk) -> Result<()> {
         let mut outcome = Ok(());
-        for (file, offset, digest) in &parcel.pages {
+        for (file, offset, digest) in &stored_proof.pages {
             ensure!(is_plain(file), "it names the file {file:?}");
             match self.page(*digest)? {
                 Some(page) => to.write(&format!("{PAGES}/{file}"), *offset, &page)?,
@@ -151,8 +155,8 @@ pub struct Settings<'a> {
     pub is_rehearsal: bool,
 }
 
-pub struct Depot {
-    shelf: Shelf,
+pub struct ArchiveUploader {
+    area_objects: AreaObjects,
     archive: PathBuf,
     disk: RealDisk,
     /// The pages in the area's state.
@@ -167,7 +171,7 @@ pub struct Depot {
     fault: watch::Sender<Option<String>>,
 }
 
-impl Depot {
+impl ArchiveUploader {
     /// `None` if the config names no store, or is a rehearsal's.
     pub fn open(area: &str, config: Settings) -> Result<Option<Self>> {
         let Some(store) = config.archive_store else {
@@ -185,7 +189,7 @@ impl Depot {
         }
         let keep = (config.archive_days).map(|days| Duration::try_from_secs_f64(days * 86_400.0));
         Ok(Some(Self {
-            shelf: Shelf {
+            area_objects: AreaObjects {
                 store: store.open().context("archive_store")?,
                 area: area.into(),
             },
@@ -201,7 +205,7 @@ impl Depot {
     }
 
     /// Works on a thread of its own, for as long as the result is kept. That says what is wrong.
-    pub fn keep_filled(mut self) -> Result<watch::Receiver<Option<String>>> {
+    pub fn keep_uploading(mut self) -> Result<watch::Receiver<Option<String>>> {
         let faults = self.fault.subscribe();
         std::thread::Builder::new().spawn(move || {
             while !self.fault.is_closed() {
@@ -214,7 +218,7 @@ impl Depot {
     }
 
     fn report(&self, outcome: &Result<()>) {
-        let name = self.shelf.store.name();
+        let name = self.area_objects.store.name();
         let describe = |error| format!("the archive can't be copied to {name}: {error:#}");
         self.fault
             .send_replace(outcome.as_ref().err().map(describe));
@@ -222,7 +226,7 @@ impl Depot {
 
     /// For tests, whose stores misbehave.
     pub fn use_store(&mut self, store: Arc<dyn Store>) {
-        self.shelf.store = store;
+        self.area_objects.store = store;
     }
 
     /// For tests, which change `archive_days` as they go.
@@ -266,13 +270,16 @@ impl Depot {
         let nth = |turn: usize| sent[turn % sent.len()];
         let mut is_sound = true;
         for turn in 0..SOUGHT_A_LOOK.min(sent.len()) {
-            is_sound = is_sound && self.shelf.has(nth(self.looks * SOUGHT_A_LOOK + turn))?;
+            is_sound = is_sound
+                && self
+                    .area_objects
+                    .has(nth(self.looks * SOUGHT_A_LOOK + turn))?;
         }
         if !sent.is_empty() && self.looks.is_multiple_of(LOOKS_AN_AUDIT) {
             let name = nth(self.looks / LOOKS_AN_AUDIT);
             let own = self.disk.read(name).ok().flatten();
-            let own = own.filter(|it| Private::decode(name, it).is_ok());
-            is_sound = is_sound && self.shelf.has_whole(name, own)?;
+            let own = own.filter(|it| PrivateProof::decode(name, it).is_ok());
+            is_sound = is_sound && self.area_objects.has_whole(name, own)?;
         }
         if !is_sound {
             tracing::warn!("the archive's store has lost something, so every proof is sent again");
@@ -283,7 +290,8 @@ impl Depot {
 
     fn saved_receipt(&self, name: &str, modified: SystemTime) -> Option<Receipt> {
         let saved = RECEIPT.load::<Receipt>(&self.disk, &format!("{RECEIPTS}/{name}"));
-        (saved.ok()?).filter(|it| it.modified == modified && it.store == self.shelf.store.name())
+        (saved.ok()?)
+            .filter(|it| it.modified == modified && it.store == self.area_objects.store.name())
     }
 
     fn proofs(&self) -> Result<Proofs> {
@@ -310,13 +318,14 @@ impl Depot {
         if let Some(receipt) = self.saved_receipt(name, modified) {
             return Ok(Some(receipt));
         }
-        let Some(Verified(parcel)) = self.send(name, age(modified) < ARRIVING, read_back)? else {
+        let Some(Verified(stored_proof)) = self.send(name, age(modified) < ARRIVING, read_back)?
+        else {
             return Ok(None);
         };
         let receipt = Receipt {
-            store: self.shelf.store.name().into(),
+            store: self.area_objects.store.name().into(),
             modified,
-            page_files: parcel.pages.into_iter().map(|it| it.0).collect(),
+            page_files: stored_proof.pages.into_iter().map(|it| it.0).collect(),
         };
         RECEIPT.save(&self.disk, &format!("{RECEIPTS}/{name}"), &receipt)?;
         Ok(Some(receipt))
@@ -331,48 +340,50 @@ impl Depot {
         read_back: &mut ReadBack,
     ) -> Result<Option<Verified>> {
         let proof = fs::read(self.archive.join(name))?;
-        let index = Private::decode(name, &proof)?.evidence;
+        let index = PrivateProof::decode(name, &proof)?.evidence;
         let open = || Evidence::from_bytes(&index, Some(&self.archive.join(PAGES)));
         let is_intact = open().is_ok_and(|it| it.is_intact());
         if !is_intact && is_arriving {
             return Ok(None);
         }
-        let stored = self.shelf.get(name)?;
-        let mut earlier = (stored.as_ref()).and_then(|it| PARCEL.decode::<Parcel>(name, it).ok());
+        let stored = self.area_objects.get(name)?;
+        let mut earlier =
+            (stored.as_ref()).and_then(|it| STORED_PROOF.decode::<StoredProof>(name, it).ok());
         if let Some((other, bytes)) = earlier.take_if(|it| *it.proof != proof).zip(stored) {
             if !(self.may_take_names)() {
                 return Ok(None);
             }
-            (self.shelf).put(&name_aside(name, Digest::of(&other.proof)), bytes)?;
+            (self.area_objects).put(&name_aside(name, Digest::of(&other.proof)), bytes)?;
         }
         if let Some(earlier) = earlier.as_ref().filter(|_| !is_intact) {
             // The count below tells whether the two had it all between them.
-            _ = self.shelf.bring_pages(earlier, &self.disk);
+            _ = self.area_objects.bring_pages(earlier, &self.disk);
         }
         let (evidence, mut count) = (open()?, 0);
         let mut pages = BTreeSet::from_iter(earlier.iter().flat_map(|it| it.pages.clone()));
         for (file, offset, bytes) in evidence.intact_pages() {
             let digest = Digest::of(&bytes);
-            if !read_back.contains(&digest) && self.shelf.page(digest)?.is_none() {
-                self.shelf.put(&page_name(digest), bytes.into())?;
+            if !read_back.contains(&digest) && self.area_objects.page(digest)?.is_none() {
+                self.area_objects.put(&page_name(digest), bytes.into())?;
             }
             read_back.insert(digest);
             pages.insert((file.into(), offset, digest));
             count += 1;
         }
-        let parcel = Parcel {
+        let stored_proof = StoredProof {
             proof: proof.into(),
             pages,
         };
-        if earlier.as_ref() != Some(&parcel) {
-            self.shelf.put(name, PARCEL.encode(&parcel)?.into())?;
+        if earlier.as_ref() != Some(&stored_proof) {
+            self.area_objects
+                .put(name, STORED_PROOF.encode(&stored_proof)?.into())?;
         }
         let unread = evidence.spooled_pages() - count;
         ensure!(
             unread == 0,
             "{unread} of its pages can't be read: if they are lost for good, move it out of the archive"
         );
-        Ok(Some(Verified(parcel)))
+        Ok(Some(Verified(stored_proof)))
     }
 }
 
@@ -387,17 +398,20 @@ pub fn retrieve(store: &objects::Config, area: &str, name: &str, to: &Path) -> R
         "give only the proof's name, such as cycle-42.proof"
     );
     let (store, area) = (store.open()?, area.to_owned());
-    let shelf = Shelf { store, area };
-    let stored = shelf
+    let area_objects = AreaObjects { store, area };
+    let stored = area_objects
         .get(name)
-        .with_context(|| shelf.store.name().to_owned())?;
-    let parcel: Parcel = PARCEL.decode(name, &stored.with_context(|| shelf.lacks(name))?)?;
+        .with_context(|| area_objects.store.name().to_owned())?;
+    let stored_proof: StoredProof =
+        STORED_PROOF.decode(name, &stored.with_context(|| area_objects.lacks(name))?)?;
     let disk = RealDisk::open(to)?;
-    let is_free = disk.read(name)?.is_none_or(|there| there == *parcel.proof);
+    let is_free = disk
+        .read(name)?
+        .is_none_or(|there| there == *stored_proof.proof);
     ensure!(is_free, "{} holds another proof of that name", to.display());
-    shelf.bring_pages(&parcel, &disk)?;
-    disk::replace(&disk, name, &parcel.proof)?;
-    let index = Private::decode(name, &parcel.proof)?.evidence;
+    area_objects.bring_pages(&stored_proof, &disk)?;
+    disk::replace(&disk, name, &stored_proof.proof)?;
+    let index = PrivateProof::decode(name, &stored_proof.proof)?.evidence;
     ensure!(
         Evidence::from_bytes(&index, Some(&to.join(PAGES))).is_ok_and(|it| it.is_intact()),
         "{name} was stored without some of its pages"

@@ -58,7 +58,7 @@ impl Store for Unwell {
 struct History {
     rig: Rig,
     random: ChaCha8Rng,
-    depot: Depot,
+    uploader: ArchiveUploader,
     /// The last is in use. The manual says to keep the others.
     stores: Vec<objects::Config>,
     /// By name, every proof that was archived.
@@ -132,10 +132,10 @@ impl History {
 
     /// Returns whether it found no fault.
     fn look(&mut self, store: Arc<dyn Store>, prunes: bool) -> bool {
-        self.depot.use_store(store);
-        self.depot
+        self.uploader.use_store(store);
+        self.uploader
             .keep_for(prunes.then_some(Duration::from_hours(48)));
-        let outcome = self.depot.tidy();
+        let outcome = self.uploader.tidy();
         if prunes {
             self.entrusted = self.objects();
         }
@@ -191,11 +191,13 @@ async fn no_history_of_faults_and_prunings_loses_a_proof() {
     for seed in 0..8 {
         let rig = Rig::with_readings();
         // As after an outage, `state` holds none of the archive's pages.
-        let mut config = rig.depot_config();
+        let mut config = rig.uploader_config();
         config.state = rig.folder.path().join("emptied");
         let mut history = History {
             random: ChaCha8Rng::seed_from_u64(seed),
-            depot: Depot::open("t", config.upload_settings()).unwrap().unwrap(),
+            uploader: ArchiveUploader::open("t", config.upload_settings())
+                .unwrap()
+                .unwrap(),
             stores: vec![rig.store()],
             proofs: BTreeMap::new(),
             entrusted: BTreeSet::new(),

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use certificate::{Evidence, Spool};
 use disk::{Disk, RealDisk};
-use proofs::archive::{self, PAGES, Private, refers_to};
+use proofs::archive::{self, PAGES, PrivateProof, refers_to};
 use proofs::store::{PROOFS, decode_proof, is_proof};
 use summary::Digest;
 
 use super::Pair;
-use super::messages::{Item, Lot};
-use crate::runner::{Station, lock};
+use super::messages::{FileBatch, Item};
+use crate::runner::{StationRunner, lock};
 
 /// Ends the name of a file that is still arriving.
 pub(super) const PART: &str = ".part";
@@ -51,13 +51,17 @@ impl Stock {
     }
 }
 
-impl Station {
+impl StationRunner {
     /// The disk that such files are on, and what their paths begin with.
-    fn shelf(&self, lot: Lot, is_pack: bool) -> Result<(Arc<dyn Disk>, String)> {
-        let folder = match lot {
-            Lot::Proofs if !is_pack => return Ok((self.around.disk.clone(), format!("{PROOFS}/"))),
-            Lot::Proofs => &self.config.state,
-            Lot::Archive => (self.config.archive.as_ref()).context("its config has no archive")?,
+    fn place_of(&self, batch: FileBatch, is_pack: bool) -> Result<(Arc<dyn Disk>, String)> {
+        let folder = match batch {
+            FileBatch::Proofs if !is_pack => {
+                return Ok((self.around.disk.clone(), format!("{PROOFS}/")));
+            }
+            FileBatch::Proofs => &self.config.state,
+            FileBatch::Archive => {
+                (self.config.archive.as_ref()).context("its config has no archive")?
+            }
         };
         let disk = RealDisk::open(folder.join(if is_pack { PAGES } else { "" }))?;
         Ok((Arc::new(disk), String::new()))
@@ -69,22 +73,22 @@ impl Station {
             !name.contains('/') && !name.starts_with('.'),
             "{name:?} is no file's name"
         );
-        let (disk, folder) = self.shelf(item.lot, item.is_pack)?;
+        let (disk, folder) = self.place_of(item.batch, item.is_pack)?;
         Ok((disk, folder + name))
     }
 
     pub(super) fn items(
         &self,
-        lot: Lot,
+        batch: FileBatch,
         is_pack: bool,
         is_wanted: impl Fn(&str) -> bool,
     ) -> Result<Vec<Item>> {
-        let (disk, folder) = self.shelf(lot, is_pack)?;
+        let (disk, folder) = self.place_of(batch, is_pack)?;
         let names = disk.list(folder.trim_end_matches('/'))?.into_iter();
         let item = |name: String| {
             let length = disk.length(&format!("{folder}{name}")).ok()??;
             (length > 0).then_some(Item {
-                lot,
+                batch,
                 is_pack,
                 name,
                 length,
@@ -94,14 +98,14 @@ impl Station {
     }
 
     /// Pages come before the proofs that refer to them.
-    pub(super) fn list(&self, lot: Lot) -> Result<Vec<Item>> {
-        if lot == Lot::Archive && self.config.archive.is_none() {
+    pub(super) fn list(&self, batch: FileBatch) -> Result<Vec<Item>> {
+        if batch == FileBatch::Archive && self.config.archive.is_none() {
             return Ok(Vec::new());
-        } else if lot == Lot::Archive {
-            let proofs = self.items(lot, false, archive::is_proof)?;
-            return Ok([self.items(lot, true, |it| !it.contains('.'))?, proofs].concat());
+        } else if batch == FileBatch::Archive {
+            let proofs = self.items(batch, false, archive::is_proof)?;
+            return Ok([self.items(batch, true, |it| !it.contains('.'))?, proofs].concat());
         }
-        let (proofs, mut users) = (self.items(lot, false, is_proof)?, Vec::new());
+        let (proofs, mut users) = (self.items(batch, false, is_proof)?, Vec::new());
         for proof in &proofs {
             let (disk, path) = self.place(proof)?;
             users.extend(disk.read(&path)?);
@@ -113,7 +117,7 @@ impl Station {
             .flat_map(|it| it.outbox.borrow().0.orders.clone());
         users.extend(orders.filter_map(|it| Some(it.schedule.as_ref()?.index.to_vec())));
         let is_used = |name: &str| users.iter().any(|it| refers_to(it, name));
-        Ok([self.items(lot, true, is_used)?, proofs].concat())
+        Ok([self.items(batch, true, is_used)?, proofs].concat())
     }
 
     pub(super) fn read_piece(&self, item: &Item, span: Range<u64>) -> Result<Vec<u8>> {
@@ -122,16 +126,21 @@ impl Station {
     }
 
     /// Gives those that it lacks.
-    pub(super) fn take_offer(&self, pair: &Pair, lot: Lot, items: Vec<Item>) -> Result<Vec<Item>> {
+    pub(super) fn take_offer(
+        &self,
+        pair: &Pair,
+        batch: FileBatch,
+        items: Vec<Item>,
+    ) -> Result<Vec<Item>> {
         pair.check_waiting()?;
         let number = {
             let count = &mut lock(&pair.stock).archive_offers.0;
-            *count += u64::from(lot == Lot::Archive);
+            *count += u64::from(batch == FileBatch::Archive);
             *count
         };
         let mut lacking = Vec::new();
         for item in &items {
-            let is_sound = lot == Lot::Archive
+            let is_sound = batch == FileBatch::Archive
                 || match item.is_pack {
                     true => !lock(&pair.stock).damaged.1.contains(&item.name),
                     false => lock(&pair.stock).received.contains(&item.name),
@@ -140,10 +149,10 @@ impl Station {
                 lacking.push(item.clone());
             }
         }
-        match lot {
+        match batch {
             _ if !lacking.is_empty() => {}
-            Lot::Proofs => self.remove_all_but(pair, &items)?,
-            Lot::Archive => lock(&pair.stock).archive_offers.1 = number,
+            FileBatch::Proofs => self.remove_all_but(pair, &items)?,
+            FileBatch::Archive => lock(&pair.stock).archive_offers.1 = number,
         }
         Ok(lacking)
     }
@@ -156,10 +165,10 @@ impl Station {
     /// Most pages of the archive have crossed the link before.
     fn copy_from_state(&self, item: &Item) -> Result<()> {
         let original = Item {
-            lot: Lot::Proofs,
+            batch: FileBatch::Proofs,
             ..item.clone()
         };
-        ensure!(item.lot == Lot::Archive && item.is_pack && self.has(&original)?);
+        ensure!(item.batch == FileBatch::Archive && item.is_pack && self.has(&original)?);
         let (disk, path) = self.place(item)?;
         let folder = self.config.archive.as_ref().context("it has a place")?;
         Ok(disk::replace_with(&*disk, &path, |draft| {
@@ -198,12 +207,19 @@ impl Station {
                 && (self.config.archive.is_none()
                     || stock.received.contains(name) && stock.is_archived_if_named(name))
         };
-        remove(self.items(Lot::Proofs, false, |it| it.ends_with(PART) || is_spare(it))?)?;
-        let (idle, used) = (Spool::idle_in(&self.solver.pages), self.list(Lot::Proofs)?);
+        remove(self.items(FileBatch::Proofs, false, |it| {
+            it.ends_with(PART) || is_spare(it)
+        })?)?;
+        let (idle, used) = (
+            Spool::idle_in(&self.solver.pages),
+            self.list(FileBatch::Proofs)?,
+        );
         let is_unused = |name: &str| {
             idle.iter().any(|it| it == name) && !is_in(offered, name) && !is_in(&used, name)
         };
-        remove(self.items(Lot::Proofs, true, |it| it.ends_with(PART) || is_unused(it))?)
+        remove(self.items(FileBatch::Proofs, true, |it| {
+            it.ends_with(PART) || is_unused(it)
+        })?)
     }
 
     pub(super) fn take_piece(
@@ -226,15 +242,17 @@ impl Station {
         if offset + (bytes.len() as u64) < item.length {
             return Ok(());
         }
-        if let (Lot::Archive, true, Some(folder)) = (item.lot, item.is_pack, &self.config.archive) {
+        if let (FileBatch::Archive, true, Some(folder)) =
+            (item.batch, item.is_pack, &self.config.archive)
+        {
             archive::carry_over_pages(folder, &path, &part)?;
         }
         disk.sync(&part)?;
         disk.rename(&part, &path)?;
-        match (item.lot, item.is_pack) {
-            (Lot::Archive, _) => {}
-            (Lot::Proofs, true) => drop(lock(&pair.stock).damaged.1.remove(&item.name)),
-            (Lot::Proofs, false) => {
+        match (item.batch, item.is_pack) {
+            (FileBatch::Archive, _) => {}
+            (FileBatch::Proofs, true) => drop(lock(&pair.stock).damaged.1.remove(&item.name)),
+            (FileBatch::Proofs, false) => {
                 let proof = disk.read(&path)?.unwrap_or_default();
                 self.check_pages(pair, &item.name, &proof)?;
             }
@@ -245,7 +263,9 @@ impl Station {
     /// Damaged pages are asked for once more. After that, the damage is the active copy's too.
     fn check_pages(&self, pair: &Pair, name: &str, proof: &[u8]) -> Result<()> {
         let is_intact = || {
-            let index = Private::decode(name, &decode_proof(proof)?).ok()?.evidence;
+            let index = PrivateProof::decode(name, &decode_proof(proof)?)
+                .ok()?
+                .evidence;
             Some(
                 Evidence::from_bytes(&index, Some(&self.solver.pages))
                     .ok()?
@@ -255,7 +275,7 @@ impl Station {
         if is_intact() == Some(true) || lock(&pair.stock).damaged.0 == name {
             lock(&pair.stock).received.insert(name.into());
         } else {
-            let packs = self.items(Lot::Proofs, true, |it| refers_to(proof, it))?;
+            let packs = self.items(FileBatch::Proofs, true, |it| refers_to(proof, it))?;
             lock(&pair.stock).damaged =
                 (name.into(), packs.into_iter().map(|it| it.name).collect());
         }

@@ -21,7 +21,7 @@ pub const POINTS: &str = "points";
 const VOUCHED_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub struct Switchyard {
+pub struct PointOverlay {
     /// The revision in force, as the files alone make it.
     files: Option<Current>,
     /// When its rows last changed, and when this copy last compared them with the points.
@@ -69,24 +69,24 @@ impl State {
         self.take_device_points(told);
         let believed = told.points.iter().filter(|it| it.is_believed);
         let believed = believed.map(|it| it.id.clone()).collect();
-        (self.switchyard.heard).insert(told.gateway.clone(), (self.now.steady, believed));
+        (self.point_overlay.heard).insert(told.gateway.clone(), (self.now.steady, believed));
         let mut points = Points::clone(&self.record.points);
         let moved = points.take(told, self.time());
         let is_up_to_date = match self.missed_move() {
             Some(missed) => points.are_confirmed(told, missed, self.time()),
             None => !moved.is_empty(),
         };
-        points.disown(told, |it| self.switchyard.heard.contains_key(it));
+        points.disown(told, |it| self.point_overlay.heard.contains_key(it));
         let are_others = self.record.points.read() != points.read()
             || self.record.points.count_unused() != points.count_unused();
         if is_up_to_date || are_others && self.missed_move().is_none() {
-            points.note_move(self.record.writer, self.time(), self.witness.note.points);
+            points.note_move(self.record.writer, self.time(), self.note_check.note.points);
         }
         if let Some(inputs) = self.filed() {
             for (id, point) in &mut points.states {
                 let subject = self.subject(inputs, id, point.meant.as_ref()).ok();
                 if !self.record.points.states.contains_key(id) {
-                    let by = self.time_at(self.switchyard.changed_at);
+                    let by = self.time_at(self.point_overlay.changed_at);
                     let is_on = subject.as_ref().and_then(|it| it.row);
                     point.row = Row::between(is_on, jiff::Timestamp::MIN, by);
                     point.row.is_inherited = true;
@@ -106,7 +106,7 @@ impl State {
             if id.kind == PointKind::Tie {
                 self.take_tie_move(&id.name, *was_known);
             }
-            self.switchyard.noted = self.saving.noted;
+            self.point_overlay.noted = self.saving.noted;
         }
     }
 
@@ -116,7 +116,7 @@ impl State {
             return;
         };
         let mut points = Points::clone(&self.record.points);
-        let compared = self.switchyard.compared_at.map(|it| self.time_at(it));
+        let compared = self.point_overlay.compared_at.map(|it| self.time_at(it));
         for (id, point) in &mut points.states {
             if let Ok(subject) = self.subject(inputs, id, point.meant.as_ref())
                 && subject.row != point.row.is_on
@@ -132,7 +132,7 @@ impl State {
                 };
             }
         }
-        self.switchyard.compared_at = Some(self.now.steady);
+        self.point_overlay.compared_at = Some(self.now.steady);
         self.note_points(points);
     }
 
@@ -144,7 +144,7 @@ impl State {
 
     /// The revision that these files make with the points.
     pub(super) fn lay_points(&mut self, files: Current) -> Current {
-        match self.switchyard.files.clone() {
+        match self.point_overlay.files.clone() {
             Some(_) if Arc::ptr_eq(&files, &self.revision) => return self.overlaid(),
             Some(before) if !self.is_mirror() => {
                 let is_delivered = |id: &PointId| {
@@ -160,7 +160,7 @@ impl State {
                 for (id, point) in points.states.iter_mut().filter(|it| is_delivered(it.0)) {
                     let (row, now) = (&mut point.row, self.time());
                     let says_out = row.is_on == Some(id.kind == PointKind::Outage);
-                    if self.switchyard.outcome.disputed.contains(id) {
+                    if self.point_overlay.outcome.disputed.contains(id) {
                         *row = Row::between(row.is_on, now, now);
                     } else if std::mem::take(&mut row.is_inherited) && says_out {
                         row.may_be_of(now);
@@ -171,13 +171,13 @@ impl State {
             _ => {}
         }
         if self.filed().map(|it| it.files) != files.value.as_ref().ok().map(|it| it.files) {
-            self.switchyard.devices.take();
+            self.point_overlay.devices.take();
         }
         let rows = |it: &Inputs| (it.branches.clone(), it.outages.clone());
         if self.filed().map(rows) != files.value.as_deref().ok().map(rows) {
-            self.switchyard.changed_at = self.now.steady;
+            self.point_overlay.changed_at = self.now.steady;
         }
-        self.switchyard.files = Some(files);
+        self.point_overlay.files = Some(files);
         self.date_rows();
         self.overlaid()
     }
@@ -188,17 +188,18 @@ impl State {
         if is_tick {
             self.date_rows();
         }
-        let (yard, now) = (&mut self.switchyard, self.now.steady);
-        let witnessed = &mut self.witness.note.points;
-        *witnessed = self.record.points.last_move.max(*witnessed);
-        *witnessed = (yard.forgotten.and_then(|it| it.after(*witnessed))).or(*witnessed);
-        yard.heard.retain(|_, it| now < it.0 + VOUCHED_FOR);
-        let before = std::mem::replace(&mut yard.laid, self.record.points.clone());
-        if !Arc::ptr_eq(&before, &yard.laid) {
-            self.horizon.points = yard.laid.read().into_iter().cloned().collect();
+        let (overlay, now) = (&mut self.point_overlay, self.now.steady);
+        let noted = &mut self.note_check.note.points;
+        *noted = self.record.points.last_move.max(*noted);
+        *noted = (overlay.forgotten.and_then(|it| it.after(*noted))).or(*noted);
+        overlay.heard.retain(|_, it| now < it.0 + VOUCHED_FOR);
+        let before = std::mem::replace(&mut overlay.laid, self.record.points.clone());
+        if !Arc::ptr_eq(&before, &overlay.laid) {
+            self.horizon.points = overlay.laid.read().into_iter().cloned().collect();
         }
-        let is_due = is_tick && !before.states.is_empty() || !Arc::ptr_eq(&before, &yard.laid);
-        if is_due && (self.filed()).is_some_and(|it| self.outcome(it) != self.switchyard.outcome) {
+        let is_due = is_tick && !before.states.is_empty() || !Arc::ptr_eq(&before, &overlay.laid);
+        if is_due && (self.filed()).is_some_and(|it| self.outcome(it) != self.point_overlay.outcome)
+        {
             self.revision = self.overlaid();
             self.change();
         }
@@ -206,8 +207,8 @@ impl State {
             let of_tie = || (!self.awaits_switch(setting)).then(|| self.contradiction(setting))?;
             self.check_points().err().or_else(of_tie)
         });
-        self.horizon.has_moved_reference =
-            self.switchyard.outcome.doubt.is_some() || self.unused.contains_key(super::pins::MOVED);
+        self.horizon.has_moved_reference = self.point_overlay.outcome.doubt.is_some()
+            || self.unused.contains_key(super::pins::MOVED);
         if doubt.as_ref() != self.unused.get(POINTS) {
             self.unused.remove(POINTS);
             self.unused.extend(doubt.map(|it| (POINTS, it)));
@@ -223,23 +224,23 @@ impl State {
             ));
         }
         self.check_device_points()?;
-        let doubt = self.switchyard.outcome.doubt.clone();
+        let doubt = self.point_overlay.outcome.doubt.clone();
         doubt.or_else(|| self.unsaved_move()).map_or(Ok(()), Err)
     }
 
     pub fn recall_move(&mut self, last: Option<LastMove>) {
-        self.switchyard.forgotten = last.and_then(|it| it.after(self.record.points.last_move));
-        let witnessed = &mut self.witness.note.points;
-        *witnessed = self.switchyard.forgotten.max(*witnessed);
+        self.point_overlay.forgotten = last.and_then(|it| it.after(self.record.points.last_move));
+        let noted = &mut self.note_check.note.points;
+        *noted = self.point_overlay.forgotten.max(*noted);
     }
 
-    pub fn witnessed_move(&self) -> Option<LastMove> {
-        self.witness.note.points
+    pub fn noted_move(&self) -> Option<LastMove> {
+        self.note_check.note.points
     }
 
     /// The registry's last move of a point, if the record lacks that.
     fn missed_move(&self) -> Option<LastMove> {
-        let last = self.witness.note.points?;
+        let last = self.note_check.note.points?;
         let points = &self.record.points;
         (Some(last) > points.last_move && (last.count + points.read().len() > 0)).then_some(last)
     }
@@ -247,7 +248,7 @@ impl State {
     /// A restart would go back to the network before it.
     fn unsaved_move(&self) -> Option<String> {
         let cause = self.saving.failure.as_ref()?;
-        (self.saving.saved < self.switchyard.noted)
+        (self.saving.saved < self.point_overlay.noted)
             .then(|| format!("a point's new state can't be saved: {cause}"))
     }
 
@@ -256,7 +257,7 @@ impl State {
         if self.heard.is_none() {
             return Some(Err("this copy doesn't run the area".into()));
         }
-        if self.saving.saved < self.switchyard.noted {
+        if self.saving.saved < self.point_overlay.noted {
             return self.unsaved_move().map(Err);
         }
         let passed_over = told.points.iter().filter_map(|it| {
@@ -268,15 +269,18 @@ impl State {
     }
 
     pub(super) fn points_in_force(&self) -> PointStates {
-        self.switchyard.outcome.in_force.clone()
+        self.point_overlay.outcome.in_force.clone()
     }
 
     pub(super) fn hears_gateway(&self, name: &str) -> bool {
-        self.switchyard.heard.contains_key(name)
+        self.point_overlay.heard.contains_key(name)
     }
 
     pub(super) fn is_vouched_for(&self, id: &PointId) -> bool {
-        self.switchyard.heard.values().any(|it| it.1.contains(id))
+        self.point_overlay
+            .heard
+            .values()
+            .any(|it| it.1.contains(id))
     }
 
     /// Whether `row` is later news than the point.
@@ -286,17 +290,21 @@ impl State {
     }
 
     fn filed(&self) -> Option<&Inputs> {
-        self.switchyard.files.as_ref()?.value.as_deref().ok()
+        self.point_overlay.files.as_ref()?.value.as_deref().ok()
     }
 
     fn overlaid(&mut self) -> Current {
-        let files = self.switchyard.files.clone().expect("a start brings one");
+        let files = self
+            .point_overlay
+            .files
+            .clone()
+            .expect("a start brings one");
         let Ok(inputs) = &files.value else {
-            self.switchyard.outcome = Outcome::default();
+            self.point_overlay.outcome = Outcome::default();
             return files;
         };
-        self.switchyard.outcome = self.outcome(inputs);
-        let outcome = &self.switchyard.outcome;
+        self.point_overlay.outcome = self.outcome(inputs);
+        let outcome = &self.point_overlay.outcome;
         if (&outcome.branches, &outcome.outages) == (&inputs.branches, &inputs.outages) {
             return files;
         }
@@ -383,7 +391,7 @@ impl State {
                 inputs.branches.get(&row).copied()
             }
             PointKind::Outage => {
-                let (ids, numbered) = self.switchyard.devices.get_or_init(|| {
+                let (ids, numbered) = self.point_overlay.devices.get_or_init(|| {
                     let ids = area.devices.iter().map(|it| it.id.clone());
                     (ids.collect(), area.numbered_devices())
                 });

@@ -13,7 +13,7 @@ const RESERVE: u64 = MAX_BYTES_PER_CYCLE / 4;
 const LONGEST: Duration = Duration::from_mins(10);
 
 #[derive(Default)]
-pub struct Ration {
+pub struct QuotaBudget {
     /// The cycle's start.
     start: Timestamp,
     used: u64,
@@ -21,7 +21,7 @@ pub struct Ration {
     last: Option<(Instant, u64)>,
 }
 
-impl Ration {
+impl QuotaBudget {
     pub fn resume(&mut self, (start, used): (Timestamp, u64)) {
         (self.start, self.used) = (start, used);
     }
@@ -57,12 +57,12 @@ impl Ration {
 #[test]
 fn input_every_second_leaves_room_at_the_gate() {
     let (start, bytes) = (Timestamp::UNIX_EPOCH, 180_000);
-    let (mut ration, mut to_gate) = (Ration::default(), Duration::from_mins(15));
+    let (mut quota_budget, mut to_gate) = (QuotaBudget::default(), Duration::from_mins(15));
     while !to_gate.is_zero() {
-        ration.note(start, bytes);
-        let wait = ration.wait(start, Some(to_gate));
+        quota_budget.note(start, bytes);
+        let wait = quota_budget.wait(start, Some(to_gate));
         assert!(wait < Duration::from_secs(15));
         to_gate = to_gate.saturating_sub(wait.max(Duration::from_secs(1)));
     }
-    assert!(ration.used <= MAX_BYTES_PER_CYCLE);
+    assert!(quota_budget.used <= MAX_BYTES_PER_CYCLE);
 }

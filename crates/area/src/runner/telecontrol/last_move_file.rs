@@ -1,6 +1,6 @@
 //! Keeps the last move of a point beside the area's key.
 //!
-//! A restore takes the registry's witness back, and `state` is moved away. Nothing else would then
+//! A restore takes the registry's note back, and `state` is moved away. Nothing else would then
 //! say that the operator's files aren't the whole truth.
 
 use std::convert::Infallible;
@@ -12,31 +12,31 @@ use station::state::State;
 use station::telecontrol::LastMove;
 use tokio::time::timeout;
 
-use crate::runner::{Station, lock};
+use crate::runner::{StationRunner, lock};
 
 const MEMO: &str = "points-1";
 /// A waiting copy is told of no move.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
-pub struct Memento(Memo);
+pub struct LastMoveFile(Memo);
 
-impl Memento {
+impl LastMoveFile {
     /// Tells the station what the last process knew. A rehearsal has none, since its points are others.
-    pub fn open(station: &Station) -> Option<Self> {
+    pub fn open(station: &StationRunner) -> Option<Self> {
         let registry = Some(&station.config.registry).filter(|it| !it.rehearsal)?;
         let memo = Memo::new(&registry.identity, MEMO);
         lock(&station.state).0.recall_move(memo.read());
         Some(Self(memo))
     }
 
-    pub async fn keep(&self, station: &Arc<Station>) -> Infallible {
-        let (mut news, mut kept) = (station.to_witness.subscribe(), None::<LastMove>);
+    pub async fn keep(&self, station: &Arc<StationRunner>) -> Infallible {
+        let (mut news, mut kept) = (station.to_note.subscribe(), None::<LastMove>);
         loop {
             let is_active = news.borrow_and_update().is_some();
-            let last = station.ask(State::witnessed_move).await;
+            let last = station.ask(State::noted_move).await;
             if last.is_some() && std::mem::replace(&mut kept, last) != last {
                 let memo = self.0.clone();
-                let save = move |_: &Station| memo.update(|it| *it = last);
+                let save = move |_: &StationRunner| memo.update(|it| *it = last);
                 station.blocking(save).await;
             }
             match is_active {

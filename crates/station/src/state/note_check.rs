@@ -15,7 +15,7 @@ use super::note::{Citation, Note};
 use crate::inputs::{Current, FIXED_NAMES, Inputs};
 
 #[derive(Default)]
-pub struct Witness {
+pub struct NoteCheck {
     /// All that it has heard and, while it is active, all that it has used.
     pub note: Note,
     /// The cited documents that it lacks, though some of each may have been replaced.
@@ -26,7 +26,7 @@ pub struct Witness {
     reviewed: Option<(Current, Timestamp, bool)>,
 }
 
-impl Witness {
+impl NoteCheck {
     pub fn hear(&mut self, note: Note) {
         self.note.hear(note);
         self.reviewed = None;
@@ -35,13 +35,13 @@ impl Witness {
 
 /// What a copy has to judge documents by the note.
 #[derive(Clone)]
-pub struct Testimony {
+pub struct NoteCitations {
     note: Note,
     /// Each that may have salted it.
     networks: Vec<Id>,
 }
 
-impl Testimony {
+impl NoteCitations {
     fn cites(&self, name: &Name, digest: Option<summary::Digest>) -> bool {
         let mut cited = self.note.cited().iter();
         cited.any(|it| {
@@ -63,23 +63,23 @@ impl Testimony {
 
 impl State {
     /// Any of the `networks` may have salted the note.
-    pub fn testimony(&self, networks: Vec<Id>) -> Testimony {
-        let note = self.witness.note.clone();
-        Testimony { note, networks }
+    pub fn note_citations(&self, networks: Vec<Id>) -> NoteCitations {
+        let note = self.note_check.note.clone();
+        NoteCitations { note, networks }
     }
 
     pub fn noted_revision(&self, file: &str) -> Option<Revision> {
-        self.witness.note.highest(file)
+        self.note_check.note.highest(file)
     }
 
     /// What the registry should keep, while this copy is active.
-    pub fn to_witness(&self) -> Option<Note> {
-        self.role.is_confirmed.then(|| self.witness.note.clone())
+    pub fn to_note(&self) -> Option<Note> {
+        self.role.is_confirmed.then(|| self.note_check.note.clone())
     }
 
     /// By file, each that it lacks for a period that has yet to end.
     pub(super) fn missed(&self) -> &BTreeMap<String, String> {
-        &self.witness.missed
+        &self.note_check.missed
     }
 
     pub fn has_missed_input(&self) -> bool {
@@ -95,12 +95,12 @@ impl State {
 
     /// With the first period from `start` on that each is needed for.
     fn lacks_from(&self, start: Timestamp) -> impl Iterator<Item = (&Citation, Timestamp)> {
-        self.witness.lacking.iter().filter_map(move |cited| {
+        self.note_check.lacking.iter().filter_map(move |cited| {
             let own =
                 self.revision.used.iter().filter(|it| {
                     it.id.name.file == cited.file && it.id.name.revision > cited.revision
                 });
-            let higher = self.witness.note.above(cited);
+            let higher = self.note_check.note.above(cited);
             let first = cited.first_uncovered(start, higher.chain(own.map(|it| &it.periods)));
             Some((cited, first?))
         })
@@ -132,24 +132,25 @@ impl State {
 
     pub(super) fn review_note(&mut self) {
         let (start, is_active) = (self.first_open_period(), self.role.is_confirmed);
-        let is_reviewed = self.witness.reviewed.as_ref().is_some_and(|it| {
+        let is_reviewed = self.note_check.reviewed.as_ref().is_some_and(|it| {
             Arc::ptr_eq(&it.0, &self.revision) && (it.1, it.2) == (start, is_active)
         });
         let (Ok(inputs), false) = (self.revision.value.clone(), is_reviewed) else {
             return;
         };
-        self.witness.reviewed = Some((self.revision.clone(), start, is_active));
-        let before = std::mem::take(&mut self.witness.lacking);
+        self.note_check.reviewed = Some((self.revision.clone(), start, is_active));
+        let before = std::mem::take(&mut self.note_check.lacking);
         self.compare_with_note(&inputs, start);
         let missed = self.lacks_from(start);
-        self.witness.missed = (missed.map(|it| (it.0.file.clone(), self.call_for(it.0)))).collect();
-        if self.witness.lacking != before {
+        self.note_check.missed =
+            (missed.map(|it| (it.0.file.clone(), self.call_for(it.0)))).collect();
+        if self.note_check.lacking != before {
             self.change();
         }
     }
 
     fn compare_with_note(&mut self, inputs: &Inputs, start: Timestamp) {
-        let (used, Witness { note, lacking, .. }) = (&self.revision.used, &mut self.witness);
+        let (used, NoteCheck { note, lacking, .. }) = (&self.revision.used, &mut self.note_check);
         let ids = || used.iter().map(|it| &it.id);
         let Some(network) = ids().find(|it| it.name.file == inputs.network_file) else {
             return;
