@@ -12,9 +12,10 @@ use jiff::{SignedDuration, Timestamp, TimestampRound, Unit};
 use super::charge::LONGEST_PROJECTION;
 use super::{FORECAST, Inputs, METER, Switch, TIE_SWITCHES};
 use crate::clock::{Clock, Now};
-use crate::record::CLOCK_ERROR;
 use crate::telecontrol::PointId;
 
+/// How far a gauge's clock may be ahead of the area's.
+pub const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
 /// What an exchange schedules, unless the registry says otherwise.
 const USUAL_PERIODS: usize = 96;
 /// Ends the cause of a refusal that may not last.

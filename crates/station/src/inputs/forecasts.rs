@@ -16,7 +16,9 @@ use jiff::Timestamp;
 use super::model::Reader;
 use super::review_list::{ReviewList, Verdict, revision};
 use super::{FORECAST, Inputs, succession, table};
-use crate::record::KEPT_BEFORE;
+
+/// The periods that are kept before a cycle's first.
+pub const KEPT_BEFORE: i32 = 12;
 
 /// A forecast of which some row stands.
 #[derive(Clone)]

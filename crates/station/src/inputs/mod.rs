@@ -5,6 +5,7 @@
 
 mod arrival;
 pub mod charge;
+pub(crate) mod figures;
 mod forecasts;
 mod judge;
 mod lists;
@@ -27,9 +28,9 @@ use grid::table::{Cell, Row, Table, Writer};
 use grid::{AreaFiles, Result};
 use jiff::Timestamp;
 
-pub use arrival::{Horizon, NO_CYCLE, Reading};
+pub use arrival::{CLOCK_ERROR, Horizon, NO_CYCLE, Reading};
 use charge::Charges;
-pub use forecasts::Issue;
+pub use forecasts::{Issue, KEPT_BEFORE};
 pub use judge::{Judge, Review};
 pub use lists::with_lists;
 pub use model::{Inputs, area_files};

@@ -9,8 +9,8 @@ use grid::{Area, AreaFiles, Conditions, Error, Reference, Result};
 use summary::Digest;
 
 use super::arrival::Arrivals;
+use super::figures::Figures;
 use super::{FORECAST, OUTAGES, SWITCHING, lists, succession};
-use crate::record::Figures;
 
 #[derive(Clone)]
 pub struct Inputs {

@@ -16,9 +16,10 @@ use summary::{Delivery, Digest};
 
 use super::gain::{self, Gains};
 use super::gauges::FileGauges;
-use super::recall::{Excerpt, Sheet, columns};
+use super::recall::{Excerpt, Sheet};
 use super::{Duty, Entry, Gauges, Orders};
 use crate::inputs::Switch;
+use crate::inputs::figures::columns;
 
 pub const FILES: [&str; 6] = [FOLLOWED, FOLLOWING, READINGS, ROWS, SWITCHES, QUOTA];
 const FOLLOWED: &str = "followed";

@@ -4,15 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use documents::{Id, Name, Revision};
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use crate::inputs::CHARGE;
 use crate::inputs::charge::{Charges, Reading, in_future};
+use crate::inputs::{CHARGE, CLOCK_ERROR};
 
-/// How far a gauge's clock may be ahead of the area's.
-pub const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
 /// How many of a store's refused rows are remembered. A gauge that runs fast adds one with each file.
 const MOST_BARRED: usize = 64;
 

@@ -31,16 +31,17 @@ use summary::Digest;
 pub use account::{Account, Unseen};
 pub use control::{Carriers, Control};
 use gain::Gains;
-pub use gauges::{CLOCK_ERROR, Gauges, Source};
+pub use gauges::{Gauges, Source};
 pub use journal::Journal;
 pub use lists::awaited_lists;
 pub use orders::{Duty, Orders, Schedule};
-pub use recall::{Figures, KEPT_BEFORE, Model, Recall};
+pub use recall::{Model, Recall};
 pub use samples::{ChargeSamples, Samples};
 pub use wiring::Wiring;
 
 use super::clock::Clock;
 use super::inputs::Switch;
+use super::inputs::figures::Figures;
 use super::outputs::PeriodRows;
 use super::telecontrol::Points;
 

@@ -8,26 +8,23 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use grid::{Area, Complex, Device, Forecast, Kind, PERIOD, Profile};
+use grid::{Area, Complex, Device, Forecast, Kind, PERIOD};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 use summary::Digest;
 
 use super::Entry;
 use super::units::changes_of_unit;
-use crate::inputs::{FORECAST, Inputs, Issue};
+use crate::inputs::figures::{Figures, Scaled, columns, scaled};
+use crate::inputs::{FORECAST, Inputs, Issue, KEPT_BEFORE};
 
-/// The periods that are kept before a cycle's first, and from it on.
-pub const KEPT_BEFORE: i32 = 12;
+/// The periods that are kept from a cycle's first on.
 const KEPT_AFTER: i32 = 24;
 
 /// A column that makes up for this share of a device's change may have been restated with it.
 const MADE_UP: f64 = 0.25;
 
 pub type Excerpt = (Timestamp, BTreeMap<String, Vec<f64>>);
-/// The columns that scale a device, by [`Forecast::key`], and its plan's P and Q and its range of P.
-pub(super) type Scaled = ([Option<String>; 3], [f64; 4]);
 
 /// Some rows of one forecast.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -76,32 +73,6 @@ impl Sheet {
         match columns.get(name).or_else(alike) {
             Some(values) => values.get(row).copied(),
             None => (columns.values().all(|it| row < it.len())).then_some(f64::NAN),
-        }
-    }
-}
-
-/// Each device that has a profile, by id. It stays encoded, since it is seldom needed.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Figures {
-    pub digest: Digest,
-    encoded: Arc<ByteBuf>,
-}
-
-impl Figures {
-    pub fn of(devices: &[Device]) -> Self {
-        let own = |it: &Device| Some((it.id.clone(), scaled(it)?));
-        Self::encode(&devices.iter().filter_map(own).collect())
-    }
-
-    fn decode(&self) -> Option<BTreeMap<String, Scaled>> {
-        postcard::from_bytes(&self.encoded).ok()
-    }
-
-    fn encode(all: &BTreeMap<String, Scaled>) -> Self {
-        let encoded = postcard::to_stdvec(all).expect("it is plain data");
-        Self {
-            digest: Digest::of(&encoded),
-            encoded: Arc::new(encoded.into()),
         }
     }
 }
@@ -382,20 +353,4 @@ fn as_they_were(
         }
     }
     Ok(restored)
-}
-
-fn scaled(device: &Device) -> Option<Scaled> {
-    let keys = columns(device).map(|it| it.map(Forecast::key));
-    let figures = [device.power.re, device.power.im, device.p_min, device.p_max];
-    keys.iter().any(Option::is_some).then_some((keys, figures))
-}
-
-/// Those of its plan, its planned reactive power and its limit.
-pub fn columns(device: &Device) -> [Option<&str>; 3] {
-    let (plan, limit) = (Some(&device.profile), Some(&device.limit_profile));
-    [plan, device.q_profile.as_ref(), limit].map(|profile| match profile? {
-        Profile::Constant => None,
-        Profile::Load => Some("load"),
-        Profile::Named(name) => Some(&**name),
-    })
 }

@@ -10,8 +10,8 @@ use disk::{Disk, Format};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{CLOCK_ERROR, Entry};
-use crate::inputs::{Reading, charge};
+use super::Entry;
+use crate::inputs::{CLOCK_ERROR, Reading, charge};
 
 /// By store, its last sample and when that came.
 pub type ChargeSamples = BTreeMap<String, (charge::Reading, Timestamp)>;

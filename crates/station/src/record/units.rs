@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::recall::Scaled;
+use crate::inputs::figures::Scaled;
 
 /// A column that makes up for all of its devices' change, but for this share, was restated with them.
 const LEFT_OVER: f64 = 0.05;
