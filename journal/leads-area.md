@@ -33,7 +33,7 @@ The first three failures left no logs, so this is their likely cause, not a prov
 
 ## Do the seeded runs have teeth?
 
-Faults were put into the area one at a time. `crates/area/src/station/tests/random.rs` caught these five: booking a change for the whole period,
+Faults were put into the area one at a time. `crates/area/src/runner/tests/random.rs` caught these five: booking a change for the whole period,
 never doubting outputs that stand, offering spent energy again, forgetting orders at a restart, and ignoring the voltage's effect on a store.
 It missed one: judging outputs with no room for forecast error, while the search still left that room. With the saved inputs ignored, the
 tests that restart an area and a scheduler after each kind of refused file both failed.

@@ -65,7 +65,7 @@ No rule for the old copy makes a mix of two dispatches safe, since the successor
 
 A new period needs an acknowledged result, which the registry refuses the old copy. So its outputs run out by themselves.
 
-`crates/area/src/station/pair/model` explores every order of claims, writes, shipments, kills, wipes, a rollback and a clone, for three incarnations. No incarnation has two writers,
+`crates/area/src/runner/pair/model` explores every order of claims, writes, shipments, kills, wipes, a rollback and a clone, for three incarnations. No incarnation has two writers,
 and all that the active copy has booked is what the plant followed. With any one rule left out, it finds a breach. The test has two ticks of time. Three took 9.8 million states and held, before a waiting copy removed its `incarnation`.
 It takes the plant to read both folders at once, as one copy always took it to read its one. A plant that can't reach the active copy is outside the promise.
 

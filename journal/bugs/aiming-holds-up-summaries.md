@@ -20,4 +20,4 @@ State: fixed. Rank 3.
 - **Fix:** Only a running or next period that lacks scheduled outputs goes before summaries, and its search is for one period, not 96. An area's other searches queue among the summaries, one at a time.
   A verification waits for no far period, and for no input that came after it.
 - **Cost:** On busy cores, a far period's wrong outputs stay withdrawn for longer, and a schedule is judged on the outputs that stand for such periods.
-- **Test:** `crates/area/src/station/tests/searches.rs` checks which searches are ordered, and what waits for them. Seeds 14, 91110 and 91111 of the soak hold. The tester's own load was not run again.
+- **Test:** `crates/area/src/runner/tests/searches.rs` checks which searches are ordered, and what waits for them. Seeds 14, 91110 and 91111 of the soak hold. The tester's own load was not run again.

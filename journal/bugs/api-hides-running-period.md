@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The local API had nothing for `running.csv`.
 - **Fix:** `GET /running`, and a `running` event for each version.
 - **Cost:** None.
-- **Test:** `crates/area/src/station/tests/live.rs`, `the_local_api_tells_of_each_change_to_the_running_period`. It was not seen to fail: the old code has nothing for it to call.
+- **Test:** `crates/area/src/runner/tests/live.rs`, `the_local_api_tells_of_each_change_to_the_running_period`. It was not seen to fail: the old code has nothing for it to call.

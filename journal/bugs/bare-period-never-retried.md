@@ -7,5 +7,5 @@ State: fixed. Rank 2.
 - **Cause:** It was tried again only while a store was in doubt.
 - **Fix:** It is tried again whenever it has stores.
 - **Cost:** A search every 10 s while a running period has an alarm and no outputs.
-- **Test:** `outputs_come_back_once_the_charge_carries_the_rest_of_the_period` in `crates/area/src/station/tests/judged.rs` failed without
+- **Test:** `outputs_come_back_once_the_charge_carries_the_rest_of_the_period` in `crates/area/src/runner/tests/judged.rs` failed without
   the fix.

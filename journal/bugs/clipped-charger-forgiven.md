@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Its state after a period was measured from its clipped plan.
 - **Fix:** It is measured from the whole plan. That missed `held-charger-clip-forgiven`.
 - **Cost:** None.
-- **Test:** `what_a_limit_clips_from_a_chargers_plan_stays_owed` in `crates/area/src/station/tests/margins.rs`, seen to fail with the fix taken out.
+- **Test:** `what_a_limit_clips_from_a_chargers_plan_stays_owed` in `crates/area/src/runner/tests/margins.rs`, seen to fail with the fix taken out.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** A row was dated for good on arrival, by a clock that believed any jump ahead, and by the machine's own until the replicas had first answered.
 - **Fix:** A delivery is timed by the boot clock. Unless the registry's time is known, its rows are saved undated, and are dated back from the replicas' next answer. The ledger also believes a time up to 5 minutes ahead of its leader's clock, not 1. See [the design](../meter-readings.md#when-a-row-came).
 - **Cost:** After a start or a jump, a fallback may wait up to 2 s for the time. `state/meter` has a new form.
-- **Test:** `tests/bugs/payments/clock-jump-undoes-meter-correction.py`, and `no_wrong_clock_undoes_a_correction` in `crates/area/tests/payments.rs`.
+- **Test:** `tests/bugs/payments/clock-jump-undoes-meter-correction.py`, and `no_wrong_clock_undoes_a_correction` in `crates/agent/tests/payments.rs`.

@@ -7,5 +7,5 @@ State: fixed. Rank 1.
 - **Cause:** It took the period for ended, so it booked nothing.
 - **Fix:** That of `slow-clock-restart-unbooks`.
 - **Cost:** The outputs still go until the link is back, with no alarm. Without the registry, a wrong step looks like a right one.
-- **Test:** `a_jump_ends_no_period_until_the_replicas_confirm_it` in `crates/area/src/station/tests/clocks.rs`. Its predecessor was seen to fail with the fix taken out. The tester's script holds.
+- **Test:** `a_jump_ends_no_period_until_the_replicas_confirm_it` in `crates/area/src/runner/tests/clocks.rs`. Its predecessor was seen to fail with the fix taken out. The tester's script holds.
 - **Since:** [The redesign](../station.md) replaced that fix. The test named is the scenario that took the first one's place.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** Its arrival was moved by the correction, but not by the machine's own jump.
 - **Fix:** It is moved by the change in the clock's origin, which has both. An arrival that an earlier process dated is still moved by the correction alone.
 - **Cost:** None.
-- **Test:** `a_reading_counts_once_the_clock_that_it_came_by_is_set_right` in `crates/area/src/station/tests/clocks.rs`. The tester's script failed before, and holds.
+- **Test:** `a_reading_counts_once_the_clock_that_it_came_by_is_set_right` in `crates/area/src/runner/tests/clocks.rs`. The tester's script failed before, and holds.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** A check of the new time confirmed what the old one had dated.
 - **Fix:** What an unchecked clock dates is saved with that clock's origin: the time less the machine's uptime. A jump or a correction moves the origin, and the record is kept only if the replicas confirm the same one.
 - **Cost:** Batteries idle until they are read if the outputs changed by an unchecked clock and the machine then rebooted or was suspended before a check, even if the clock was right.
-- **Test:** `a_clock_that_is_set_right_confirms_nothing_that_it_dated_before` in `crates/area/src/station/tests/clocks.rs`. The tester's script failed before, and holds.
+- **Test:** `a_clock_that_is_set_right_confirms_nothing_that_it_dated_before` in `crates/area/src/runner/tests/clocks.rs`. The tester's script failed before, and holds.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** A successor proved every summary afresh, though it had the proof.
 - **Fix:** It [takes the last summary over](../standby.md#the-summary-survives) if that answers its own input, and a handover leaves that summary current.
 - **Cost:** A summary that the lost machine had yet to finish is still proved from nothing, so the standby needs as many cores as that machine.
-- **Test:** `a_successor_inherits_the_summary_unless_its_input_differs` in `crates/area/src/station/tests/pair.rs`, and `crates/ledger/tests/rules/transcripts/claims.txt`.
+- **Test:** `a_successor_inherits_the_summary_unless_its_input_differs` in `crates/area/src/runner/tests/pair.rs`, and `crates/ledger/tests/rules/transcripts/claims.txt`.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** Only the command line checked it.
 - **Fix:** An area doesn't start unless it is from 0.001 to 0.5.
 - **Cost:** Such a config must be changed.
-- **Test:** `a_tolerance_that_summarize_refuses_is_refused` in `crates/area/src/station/tests/in_force.rs`, seen to fail with the fix taken out.
+- **Test:** `a_tolerance_that_summarize_refuses_is_refused` in `crates/area/src/runner/tests/in_force.rs`, seen to fail with the fix taken out.

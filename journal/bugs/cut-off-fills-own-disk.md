@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** Old pages went only after an acknowledged summary.
 - **Fix:** Before each run, files that neither the process nor a saved proof refers to are removed. No proof is saved once the gate has closed, and one that the registry refuses for good is removed.
 - **Cost:** None.
-- **Test:** `crates/area/src/station/tests/proofs.rs`, `pages_stay_only_while_a_saved_proof_or_the_process_needs_them`. It failed with the fix taken out.
+- **Test:** `crates/area/src/runner/tests/proofs.rs`, `pages_stay_only_while_a_saved_proof_or_the_process_needs_them`. It failed with the fix taken out.

@@ -9,4 +9,4 @@ State: fixed. Rank 1.
 - **Of the same kind:** A standby with a copy of the active one's state took itself for that one's restart, so its wait was no gap. Every wait now is one.
 - **Not chosen:** The last acknowledged heartbeat costs no call, but a replica that lags can acknowledge a displaced copy's. To stop the notes while cut off would cost every area its charge after an outage of the registry and a restart, twin or no twin.
 - **Cost:** One read and one unsynced entry per area every 10 s. After a takeover, or a start that died before it journalled its incarnation, up to 10 s more are in doubt, and any time for which the area had been cut off.
-- **Test:** `a_copy_that_was_cut_off_counts_on_nothing_that_its_twin_did_meanwhile` and `a_copy_of_the_active_ones_state_counts_on_nothing_from_its_wait` in `crates/area/src/station/tests/unknown.rs`, both seen to fail with the fix taken out. The tester's scripts hold.
+- **Test:** `a_copy_that_was_cut_off_counts_on_nothing_that_its_twin_did_meanwhile` and `a_copy_of_the_active_ones_state_counts_on_nothing_from_its_wait` in `crates/area/src/runner/tests/unknown.rs`, both seen to fail with the fix taken out. The tester's scripts hold.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** An area foresaw its gate from the last, and made no coarse summary if the full one would be in time for that.
 - **Fix:** That guess is deleted. A full summary that looks like taking over 1 s gets a coarse one first, as it did in trials and drills.
 - **Cost:** Live storms make coarse summaries again, which [took a tenth](../early-gates.md) of a saturated machine. That was not measured again. `coarse = false` spares it.
-- **Test:** `a_gate_that_closes_unannounced_while_it_queues_finds_a_summary` in `crates/area/src/station/tests/coarse.rs` was an expected failure.
+- **Test:** `a_gate_that_closes_unannounced_while_it_queues_finds_a_summary` in `crates/area/src/runner/tests/coarse.rs` was an expected failure.

@@ -8,4 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** The whole schedule must pass on the old figures and on the new. The later periods must also be carried on the new, from where those outputs leave the stores.
   The first two alone miss a case in which a load and a plant both shrink.
 - **Cost:** Three more passes over the day, only while a change is ambiguous. If one fails, the result is `unverifiable`.
-- **Test:** `tests/bugs/outputs/either-way-passes-one-way.py`, and the two `later_periods_` tests in `crates/area/src/station/tests/judged.rs`. Each failed without the fix.
+- **Test:** `tests/bugs/outputs/either-way-passes-one-way.py`, and the two `later_periods_` tests in `crates/area/src/runner/tests/judged.rs`. Each failed without the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The reading was wound back to the period's start, and the period aimed as if none of it had passed.
 - **Fix:** In a period that has begun, each store may give what it holds now, over the time that is left (`station/rest.rs`). The first version took its limits from the outputs that stood, which caused `outputs-flip-at-reserve`.
 - **Cost:** A second copy of the day for each new aim of a running period.
-- **Test:** `a_battery_that_reads_empty_is_told_to_give_nothing` in `crates/area/src/station/tests/live.rs`, seen to fail with the fix taken out.
+- **Test:** `a_battery_that_reads_empty_is_told_to_give_nothing` in `crates/area/src/runner/tests/live.rs`, seen to fail with the fix taken out.

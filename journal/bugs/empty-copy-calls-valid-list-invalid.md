@@ -6,4 +6,4 @@ State: fixed. Rank 2.
 - **How it showed:** An empty standby answered a valid list with 422, and kept it.
 - **Cause:** It answered by its own trial of its first files.
 - **Fix:** A waiting copy's own verdicts answer nothing that is kept.
-- **Test:** `an_empty_standby_calls_no_document_invalid` in `crates/area/src/station/tests/queues.rs`.
+- **Test:** `an_empty_standby_calls_no_document_invalid` in `crates/area/src/runner/tests/queues.rs`.

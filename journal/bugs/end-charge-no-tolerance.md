@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** The baseline ended just on the end charge, with no room for a lower start.
 - **Fix:** It aims a little above.
 - **Cost:** A little of such a battery's range is not offered.
-- **Test:** `an_end_charge_leaves_room_for_a_gauges_noise` in `crates/area/src/station/tests/readings.rs`, seen to fail with the fix taken out.
+- **Test:** `an_end_charge_leaves_room_for_a_gauges_noise` in `crates/area/src/runner/tests/readings.rs`, seen to fail with the fix taken out.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** A missing file was no change for a new connection.
 - **Fix:** It gets the header alone.
 - **Cost:** None.
-- **Test:** `a_subscriber_that_comes_after_the_running_period_has_gone_is_told_so` in `crates/area/src/station/tests/live.rs`, seen to fail without the fix.
+- **Test:** `a_subscriber_that_comes_after_the_running_period_has_gone_is_told_so` in `crates/area/src/runner/tests/live.rs`, seen to fail without the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** A failed schedule is judged by whether its first period could be carried, and not by what runs without outputs.
 - **Fix:** The devices' plans are judged whenever a period has no outputs. If they break a limit, a failed period gets the safest outputs, or an alarm if there are none. A period with no schedule gets the alarm.
 - **Cost:** A few power flows for each input in such a period. A failed schedule may now have `unscheduled` outputs.
-- **Test:** `a_failed_period_gets_outputs_for_as_long_as_it_is_unsafe_without_them` in `crates/area/src/station/tests/failed.rs`, and `tests/bugs/outputs/failed-period-overloads-without-alarm.py`, which fails on 0.3.0.
+- **Test:** `a_failed_period_gets_outputs_for_as_long_as_it_is_unsafe_without_them` in `crates/area/src/runner/tests/failed.rs`, and `tests/bugs/outputs/failed-period-overloads-without-alarm.py`, which fails on 0.3.0.

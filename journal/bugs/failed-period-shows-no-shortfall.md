@@ -10,4 +10,4 @@ State: fixed. Rank 3.
   Copying the result's figure to the gauge would have left it wrong once the input changed.
 - **Cost:** More alarms, and `/health` fails through such a period, as after a fallback that can't be held. A failed schedule keeps its proof's pages until its period ends, and is verified again at each new input.
   An `unverifiable` period, or one whose schedule fails only in a later period, still has no alarm of the area's own.
-- **Test:** `crates/area/src/station/tests/failed.rs`, whose four tests were seen to fail without the fix. `tests/bugs/outputs/failed-period-shows-no-shortfall.py` reads the gauge itself, and now holds.
+- **Test:** `crates/area/src/runner/tests/failed.rs`, whose four tests were seen to fail without the fix. `tests/bugs/outputs/failed-period-shows-no-shortfall.py` reads the gauge itself, and now holds.

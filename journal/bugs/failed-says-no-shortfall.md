@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** With no safe exchange there was nothing to measure from.
 - **Fix:** It gives about the least overload of a branch. Where there is none to give, it names no figure.
 - **Cost:** One more search after such a failure.
-- **Test:** `a_fallback_that_no_dispatch_can_carry_says_how_far_short_it_is` in `crates/area/src/station/tests/margins.rs`, seen to fail with the fix taken out.
+- **Test:** `a_fallback_that_no_dispatch_can_carry_says_how_far_short_it_is` in `crates/area/src/runner/tests/margins.rs`, seen to fail with the fix taken out.

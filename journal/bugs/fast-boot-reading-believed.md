@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** Which clock had dated the file's arrival was not saved.
 - **Fix:** It is saved. If the machine's clock has been set since, or it has rebooted, those rows don't count.
 - **Cost:** A reading that came before the clock was first checked is lost by a reboot in that time.
-- **Test:** `a_reading_that_a_fast_clock_let_in_is_not_believed_after_a_restart` in `crates/area/src/station/tests/clocks.rs`, seen to fail without the fix.
+- **Test:** `a_reading_that_a_fast_clock_let_in_is_not_believed_after_a_restart` in `crates/area/src/runner/tests/clocks.rs`, seen to fail without the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The loss of its record was dated by the machine's clock.
 - **Fix:** It is dated again when the clock is corrected.
 - **Cost:** None.
-- **Test:** `a_loss_that_a_fast_clock_dated_holds_up_no_reading` in `crates/area/src/station/tests/clocks.rs`, seen to fail with the fix taken out. The tester's script holds.
+- **Test:** `a_loss_that_a_fast_clock_dated_holds_up_no_reading` in `crates/area/src/runner/tests/clocks.rs`, seen to fail with the fix taken out. The tester's script holds.

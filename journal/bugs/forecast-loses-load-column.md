@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** That column is optional.
 - **Fix:** A forecast can't displace one that has the column, while some load follows it.
 - **Cost:** For flat loads, deliver a column of ones.
-- **Test:** `crates/area/src/station/tests/in_force.rs`, `a_forecast_cannot_lose_the_column_that_the_loads_follow`. It failed with the fix taken out.
+- **Test:** `crates/area/src/runner/tests/in_force.rs`, `a_forecast_cannot_lose_the_column_that_the_loads_follow`. It failed with the fix taken out.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** A failure to write `running.csv` returned before the rest.
 - **Fix:** Each file is tried, and removed if it can't be replaced. The API then says to hold.
 - **Cost:** None.
-- **Test:** `a_file_that_cannot_be_written_leaves_no_other_wrong` in `crates/area/src/station/tests/live.rs`, seen to fail with the fix taken out.
+- **Test:** `a_file_that_cannot_be_written_leaves_no_other_wrong` in `crates/area/src/runner/tests/live.rs`, seen to fail with the fix taken out.

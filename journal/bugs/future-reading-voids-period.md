@@ -8,5 +8,5 @@ State: fixed. Rank 2.
 - **Fix:** The ledger keeps the latest rows themselves, by its own time too. An earlier declaration removes those that are still over a
   minute ahead.
 - **Cost:** Log version 7.
-- **Test:** `a_reading_from_a_clock_that_jumped_gives_way` in `crates/area/tests/payments.rs`. That was written after the fix, and not seen
+- **Test:** `a_reading_from_a_clock_that_jumped_gives_way` in `crates/agent/tests/payments.rs`. That was written after the fix, and not seen
   to fail. The tester's script fails on `7cef2689`, and holds now.

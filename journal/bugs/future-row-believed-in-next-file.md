@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** Each new file dated the arrival of all its rows anew.
 - **Fix:** A row that was refused stays so while the files repeat it.
 - **Cost:** None.
-- **Test:** `a_row_that_came_in_the_future_stays_wrong_in_the_next_file` in `crates/area/src/station/tests/clocks.rs`, seen to fail without the fix.
+- **Test:** `a_row_that_came_in_the_future_stays_wrong_in_the_next_file` in `crates/area/src/runner/tests/clocks.rs`, seen to fail without the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** Only the refused rows of the file before were barred.
 - **Fix:** Refused rows stay barred, whatever comes between, and even if the store leaves `devices.csv` meanwhile.
 - **Cost:** A gauge that runs fast adds a row with each file, so only a store's last 64 are remembered. An older one that is sent again, within 2 hours after its date, is believed.
-- **Test:** `a_row_that_came_in_the_future_stays_wrong_whatever_comes_between` in `crates/area/src/station/tests/remembered.rs`, seen to fail without the fix.
+- **Test:** `a_row_that_came_in_the_future_stays_wrong_whatever_comes_between` in `crates/area/src/runner/tests/remembered.rs`, seen to fail without the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The command took a share of the outputs' folder, and so looked like a twin that would keep them true.
 - **Fix:** It takes none.
 - **Cost:** None.
-- **Test:** `a_command_that_only_looks_keeps_no_outputs_past_a_stop` in `crates/area/src/station/tests/following.rs`, seen to fail with the fix taken out.
+- **Test:** `a_command_that_only_looks_keeps_no_outputs_past_a_stop` in `crates/area/src/runner/tests/following.rs`, seen to fail with the fix taken out.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** A successor claims with its predecessor's summary, and only then looks at its own input.
 - **Fix:** It asks to keep the summary only if it has the very files that the active copy last shipped, the meter's aside, and refuses none. Each receipt names a network, forecast or list that the standby has otherwise, and after 15 s the active copy raises an alarm.
 - **Cost:** If the two copies have different charge readings, a handover makes the summary stale until the successor has sent it again.
-- **Test:** `a_successor_keeps_a_summary_only_for_the_same_input` and `a_standby_that_cannot_pass_on_a_document_raises_an_alarm` in `crates/area/src/station/tests/pair.rs`.
+- **Test:** `a_successor_keeps_a_summary_only_for_the_same_input` and `a_standby_that_cannot_pass_on_a_document_raises_an_alarm` in `crates/area/src/runner/tests/pair.rs`.

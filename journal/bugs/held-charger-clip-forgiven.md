@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** With no outputs, a charger was taken to keep to its whole plan.
 - **Fix:** What is clipped is booked then too, and for periods that no orders came for.
 - **Cost:** None.
-- **Test:** `a_charger_falls_behind_by_what_is_clipped_while_it_has_no_outputs` in `crates/area/src/station/tests/unknown.rs`, seen to fail with the fix taken out.
+- **Test:** `a_charger_falls_behind_by_what_is_clipped_while_it_has_no_outputs` in `crates/area/src/runner/tests/unknown.rs`, seen to fail with the fix taken out.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The reading in force held others off only if it was dated within the last known cycle's first period, which is a trial's rule.
 - **Fix:** On a live exchange only the clock decides that.
 - **Cost:** None.
-- **Test:** `a_late_retry_of_a_meter_reading_is_refused_while_the_cycles_are_held_up_too` in `crates/area/src/station/tests/in_force.rs`, seen to fail without the fix.
+- **Test:** `a_late_retry_of_a_meter_reading_is_refused_while_the_cycles_are_held_up_too` in `crates/area/src/runner/tests/in_force.rs`, seen to fail without the fix.

@@ -8,6 +8,6 @@ State: fixed. Rank 2.
 - **Fix:** A save of the journal, which a live area makes each second, counts as failed after 30 s. The copy is then unfit, and gives way.
   The sync of a proof's pages has the same deadline, since not every input makes the journal sync.
 - **Cost:** None known.
-- **Test:** `a_save_of_the_journal_that_hangs_makes_a_copy_unfit` in `crates/area/src/station/tests/accounts.rs` was not seen to fail. The
+- **Test:** `a_save_of_the_journal_that_hangs_makes_a_copy_unfit` in `crates/area/src/runner/tests/accounts.rs` was not seen to fail. The
   script fails on `7cef2689`.
   Its `--outage` has such an input.

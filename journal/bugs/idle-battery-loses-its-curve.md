@@ -8,5 +8,5 @@ State: fixed. Rank 1.
 - **Fix:** One that has a rule, a curve or a range of Q without 0 stays in the day, with its P pinned to 0. Its state is
   `Conditions::UNKNOWN`, so an archived proof rebuilds the same day.
 - **Cost:** 0.4.0 can't recheck such a proof.
-- **Test:** `an_idle_battery_keeps_its_reactive_power` in `crates/area/src/station/tests/judged.rs` failed without the fix. It has a fixed
+- **Test:** `an_idle_battery_keeps_its_reactive_power` in `crates/area/src/runner/tests/judged.rs` failed without the fix. It has a fixed
   Q, and the script has the curve.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The clips of those 12 hours were booked by the unchecked clock, and summed up as long past.
 - **Fix:** That of [jump-of-a-week-idles-batteries](jump-of-a-week-idles-batteries.md).
 - **Cost:** No more.
-- **Test:** `a_clock_that_was_hours_ahead_books_no_clip_that_is_yet_to_come` in `crates/area/src/station/tests/clocks.rs`, seen to fail without the fix.
+- **Test:** `a_clock_that_was_hours_ahead_books_no_clip_that_is_yet_to_come` in `crates/area/src/runner/tests/clocks.rs`, seen to fail without the fix.

@@ -8,4 +8,4 @@ State: fixed. Rank 2.
 - **Fix:** Whenever `failed` stands, the station gets the delivery, through `Site::make_do`.
 - **Cost:** None known.
 - **Test:** The script, which fails on `7cef2689`. `a_failure_that_an_earlier_process_reported_still_gets_its_safest_outputs` in
-  `crates/area/src/station/tests/failed.rs` covers the new call.
+  `crates/area/src/runner/tests/failed.rs` covers the new call.

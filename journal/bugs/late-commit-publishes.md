@@ -20,4 +20,4 @@ State: closed as [a limit](../limits.md), since no fix is possible. Rank 3.
 - **Cost:** None.
 - **Test:** A script showed it in 3 runs of 3. It had to cut the power within 700 ms of a write, and passed if it missed, so it decided nothing and is deleted.
   `a_late_pass_counts_from_when_it_came` and
-  `a_late_verification_counts_only_the_minutes_that_are_left` in `crates/area/src/station/tests/live.rs` cover the area.
+  `a_late_verification_counts_only_the_minutes_that_are_left` in `crates/area/src/runner/tests/live.rs` cover the area.

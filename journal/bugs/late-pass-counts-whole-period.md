@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** A period's first outputs were booked whole, however late they came.
 - **Fix:** Outputs count from when they are written, as for `mid-period-change-smeared`.
 - **Cost:** None.
-- **Test:** `a_late_pass_counts_from_when_it_came` in `crates/area/src/station/tests/live.rs`, seen to fail with the fix taken out.
+- **Test:** `a_late_pass_counts_from_when_it_came` in `crates/area/src/runner/tests/live.rs`, seen to fail with the fix taken out.

@@ -8,4 +8,4 @@ State: fixed. Rank 1.
 - **Cause:** Only the sum of all stretches was clamped, so the excess came back after a discharge.
 - **Fix:** A battery is kept between empty and full after each stretch.
 - **Cost:** None known.
-- **Test:** `a_battery_is_booked_no_fuller_than_it_can_be` in `crates/area/src/station/tests/accounts.rs` failed without the fix.
+- **Test:** `a_battery_is_booked_no_fuller_than_it_can_be` in `crates/area/src/runner/tests/accounts.rs` failed without the fix.

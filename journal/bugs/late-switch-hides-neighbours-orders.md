@@ -13,4 +13,4 @@ State: fixed. Rank 1.
 - **Cost:** Two new journal entries, and a field in the view. A store behind such a tie idles until its next reading, also after an area was down over the switch.
   An area asks for its view every second while its neighbour has yet to hear, for eight cycles at most.
 - **Test:** `a_reading_from_before_the_news_of_a_switch_does_not_count` and `a_store_with_no_row_may_obey_a_feeder_that_has_not_heard_of_the_switch` in
-  `crates/area/src/station/tests/accounts.rs`, and the script with `--unheard`. The first and the script were seen to fail without their fixes.
+  `crates/area/src/runner/tests/accounts.rs`, and the script with `--unheard`. The first and the script were seen to fail without their fixes.

@@ -10,4 +10,4 @@ State: fixed. Rank 2.
 - **Fix:** Before new rows are written, each later period is judged as if they had been booked (`foresee` in `steering.rs`). One that they make wrong gets only the time that the earlier period had left, and with none left it goes in the same writing.
   Inheriting that time after the booking was weighed too. It leaves wrong rows for one writing per period of the chain.
 - **Cost:** A later period is judged twice for each such change. After a slow search, or when an earlier period regains its outputs, it has an alarm and no rows until its own search ends.
-- **Test:** `outputs_that_rest_on_withdrawn_ones_go_within_three_seconds_of_the_input` in `crates/area/src/station/tests/searches.rs`, and seed 11027 in `crates/simulation/tests/seeds.rs`. Both failed without the fix.
+- **Test:** `outputs_that_rest_on_withdrawn_ones_go_within_three_seconds_of_the_input` in `crates/area/src/runner/tests/searches.rs`, and seed 11027 in `crates/simulation/tests/seeds.rs`. Both failed without the fix.

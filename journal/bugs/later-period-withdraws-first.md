@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The try that allows for lost sun was used only if all 96 periods passed.
 - **Fix:** Whichever try carries more periods is used. In the tester's case the new forecast leaves no room for a further 20% error, so with or without the later change the outputs stand as `unscheduled`, with an alarm.
 - **Cost:** The first period's exchange may then rise by the sun that it lacks, even where a store could have made it up.
-- **Test:** `a_later_period_does_not_withdraw_one_that_has_lost_a_little_sun` in `crates/area/src/station/tests/margins.rs`, seen to fail with the fix taken out.
+- **Test:** `a_later_period_does_not_withdraw_one_that_has_lost_a_little_sun` in `crates/area/src/runner/tests/margins.rs`, seen to fail with the fix taken out.

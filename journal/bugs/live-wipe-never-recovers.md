@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** Each summary carried periods whose file had no name any more, and the outputs' folder was made only at a start.
 - **Fix:** A proof's pages are checked by name before it is saved, and the day is proved again if one is lost. The folders, the saved inputs and the token are written again. The lock on `state` is gone until the next start.
 - **Cost:** As for `damaged-page-reused`.
-- **Test:** `crates/area/src/station/tests/proofs.rs`, `no_summary_rests_on_pages_that_are_lost_or_damaged`, which failed with the fix taken out, and `tests/bugs/inputs/live-wipe-never-recovers.py`. `a_token_that_is_removed_comes_back` was not seen to fail.
+- **Test:** `crates/area/src/runner/tests/proofs.rs`, `no_summary_rests_on_pages_that_are_lost_or_damaged`, which failed with the fix taken out, and `tests/bugs/inputs/live-wipe-never-recovers.py`. `a_token_that_is_removed_comes_back` was not seen to fail.

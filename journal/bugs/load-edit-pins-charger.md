@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** A restated load makes `Recall` forget every column of the dropped rows, so the charger is booked at its worst for the periods that lack them. Since [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md), that can be one period more.
 - **Fix:** Only the restated columns are blanked, and time with no outputs is booked if the chargers that have a `limit_profile` have their rows.
 - **Cost:** None. A charger is still booked at its worst for those periods if a column of its own is restated.
-- **Test:** `a_restated_load_takes_no_row_from_a_charger` in `crates/area/src/station/tests/remembered.rs`, seen to fail without the fix. `tests/bugs/outputs/load-edit-pins-charger.py` now holds.
+- **Test:** `a_restated_load_takes_no_row_from_a_charger` in `crates/area/src/runner/tests/remembered.rs`, seen to fail without the fix. `tests/bugs/outputs/load-edit-pins-charger.py` now holds.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** Rows up to the end of the open cycle's first period counted if the file had no other, for the sake of gates that are closed early.
 - **Fix:** That holds only if gates don't keep to the clock, and the first period is over 30 minutes away.
 - **Cost:** A meter whose clock is over a minute fast, and whose file has only its last row, is refused until the clock is set. The last fallback stands, with an alarm.
-- **Test:** `a_lone_meter_row_that_is_ahead_counts_only_where_the_cycles_are_too` in `crates/area/src/station/tests/in_force.rs`, seen to fail without the fix.
+- **Test:** `a_lone_meter_row_that_is_ahead_counts_only_where_the_cycles_are_too` in `crates/area/src/runner/tests/in_force.rs`, seen to fail without the fix.

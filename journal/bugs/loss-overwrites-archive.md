@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The file's name has only that number.
 - **Fix:** A different file of that name is first renamed to `cycle-N-DIGEST.proof`.
 - **Cost:** None.
-- **Test:** `crates/area/src/station/tests/proofs.rs`, `a_cycle_that_comes_again_replaces_no_proof`. It failed with the fix taken out.
+- **Test:** `crates/area/src/runner/tests/proofs.rs`, `a_cycle_that_comes_again_replaces_no_proof`. It failed with the fix taken out.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The readings' loss was shipped as a removal.
 - **Fix:** [A loss has no date](../standby-inputs.md), so it outdates nothing.
 - **Cost:** A reading that is removed on purpose, from the active copy alone, stays on the standby until it is too old.
-- **Test:** `documents_that_the_active_machine_has_lost_come_back_from_the_standby`, in `crates/area/src/station/tests/pair.rs`. [Numbered documents](../pair-documents.md) have since replaced that fix.
+- **Test:** `documents_that_the_active_machine_has_lost_come_back_from_the_standby`, in `crates/area/src/runner/tests/pair.rs`. [Numbered documents](../pair-documents.md) have since replaced that fix.

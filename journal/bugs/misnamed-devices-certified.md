@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Only `validate` looked for a misnamed file.
 - **Fix:** The inbox refuses a missing file while another is named like it, for every list. `devices.csv` uses `validate`'s rule, and once in force it can only be replaced.
 - **Cost:** To do without devices, deliver the header alone.
-- **Test:** `crates/area/src/station/tests/in_force.rs`, `a_list_that_is_misnamed_or_gone_leaves_nothing_to_certify`. It failed with the fix taken out.
+- **Test:** `crates/area/src/runner/tests/in_force.rs`, `a_list_that_is_misnamed_or_gone_leaves_nothing_to_certify`. It failed with the fix taken out.

@@ -10,4 +10,4 @@ State: fixed. Rank 2.
   are sent again.
 - **Cost:** Those reads. Proofs that have been pruned have no other copy, and are not audited.
 - **Test:** `an_archive_store_that_is_changed_or_emptied_gets_every_proof` in `crates/flexgate/tests/upgrade/exchange.rs` for the first fix.
-  `whatever_a_store_loses_is_sent_again` in `crates/area/src/station/tests/proofs/depot.rs`, which failed before the fix.
+  `whatever_a_store_loses_is_sent_again` in `crates/area/src/runner/tests/proofs/uploader.rs`, which failed before the fix.

@@ -7,5 +7,5 @@ State: fixed. Rank 1.
 - **Cause:** Another name waived every check.
 - **Fix:** It waives only the check for lost limits.
 - **Cost:** None.
-- **Test:** `another_file_name_excuses_no_renumbering` in `crates/area/src/station/tests/networks.rs`. It was written with the fix, and only
+- **Test:** `another_file_name_excuses_no_renumbering` in `crates/area/src/runner/tests/networks.rs`. It was written with the fix, and only
   the script was seen to fail without it.

@@ -9,5 +9,5 @@ State: fixed. Rank 1.
   and names the points file. See [gateway-points](../gateway-points.md).
 - **Cost:** A journal entry and a new message.
 - **Test:** `tests/bugs/gateway/new-network-moves-breaker-point.py`, which the tester saw fail on `7cef2689`. Also
-  `a_point_whose_branch_has_moved_leaves_no_day_until_it_is_renamed` in `crates/area/src/station/tests/switchyard.rs`, which uses the new
+  `a_point_whose_branch_has_moved_leaves_no_day_until_it_is_renamed` in `crates/area/src/runner/tests/point_overlay.rs`, which uses the new
   messages and so was not run on the old code.

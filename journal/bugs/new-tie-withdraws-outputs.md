@@ -10,4 +10,4 @@ State: fixed. Rank 3.
   lacks, since it can't know which branch that is.
 - **Cost:** The journal keeps each tie's last feeder.
 - **Test:** The script, seen to fail without the fix. `a_tie_that_is_not_enrolled_stands_as_the_network_has_it_unless_it_last_stood_otherwise` in
-  `crates/area/src/station/tests/judged.rs` covers removals.
+  `crates/area/src/runner/tests/judged.rs` covers removals.

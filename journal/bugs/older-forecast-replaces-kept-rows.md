@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** The kept rows reached the disk before the forecast that they came from. A start then replaced them with the older saved forecast's.
 - **Fix:** The inputs are synced before the rows. A forecast that is replaced, and its area killed, before either is saved is still lost, as if it had never come.
 - **Cost:** None: the inputs were about to be synced anyway.
-- **Test:** That test, in `crates/area/src/station/tests/live.rs`, unchanged.
+- **Test:** That test, in `crates/area/src/runner/tests/live.rs`, unchanged.

@@ -6,4 +6,4 @@ State: fixed. Rank 1.
 - **How it showed:** With a file for each store, a restart, a pause or a burst withdrew the running outputs. The line went from 97% to 150%, with an alarm.
 - **Cause:** By reading: The doubt overrides `is_promised`.
 - **Fix:** No [document](../area-documents.md) can be lost unread, so the suspicion is deleted. A file says nothing of the stores that it lacks.
-- **Test:** `one_stores_reading_over_a_restart_says_nothing_of_the_others` in `crates/area/src/station/tests/queues.rs`.
+- **Test:** `one_stores_reading_over_a_restart_says_nothing_of_the_others` in `crates/area/src/runner/tests/queues.rs`.

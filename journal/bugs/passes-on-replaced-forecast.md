@@ -8,5 +8,5 @@ State: fixed. Rank 1.
 - **Cause:** The inbox learnt of the open cycle only once the orders were taken.
 - **Fix:** It learns of it with each view, and a verification first judges refused files again.
 - **Cost:** None known.
-- **Test:** `a_forecast_for_the_open_cycle_counts_before_the_last_schedule_is_verified` in `crates/area/src/station/tests/judged.rs` failed
+- **Test:** `a_forecast_for_the_open_cycle_counts_before_the_last_schedule_is_verified` in `crates/area/src/runner/tests/judged.rs` failed
   without the fix. It then sent `Event::Opened`. Only the script covers the agent.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Outputs were blends of a summary's witnesses, which move every device. A fallback's came from the tracer, which draws each device to the middle of its range.
 - **Fix:** [The cheapest outputs](../cheapest-outputs.md) that can be proved take the blends' place, in `dispatch`, under a schedule and on fallback.
 - **Cost:** 10 to 45 ms before the result of an area of 2,000 buses, and 0.03 to 1.4 s after it.
-- **Test:** `crates/summariser/tests/summaries/cheapest.rs` and `crates/area/src/station/tests/cheapest.rs`.
+- **Test:** `crates/summariser/tests/summaries/cheapest.rs` and `crates/area/src/runner/tests/cheapest.rs`.

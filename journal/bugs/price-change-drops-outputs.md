@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The earlier forecast stood in only while no other file had been parsed again.
 - **Fix:** Dropped rows are kept apart from the model, and put back into whichever is in force.
 - **Cost:** As for `rolled-forecast-unverifiable`.
-- **Test:** `a_dropped_row_outlasts_a_new_price` in `crates/area/src/station/tests/live.rs`, seen to fail with the fix taken out.
+- **Test:** `a_dropped_row_outlasts_a_new_price` in `crates/area/src/runner/tests/live.rs`, seen to fail with the fix taken out.

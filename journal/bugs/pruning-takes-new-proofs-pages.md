@@ -9,5 +9,5 @@ State: fixed. Rank 1.
 - **Fix:** Archiving and removal take turns, and the proofs are listed in the turn that removes pages. A proof is removed only if its file
   still has the bytes that were stored.
 - **Cost:** None.
-- **Test:** `a_proof_that_is_archived_during_a_pruning_keeps_its_pages` in `crates/area/src/station/tests/proofs/depot.rs`, which failed
+- **Test:** `a_proof_that_is_archived_during_a_pruning_keeps_its_pages` in `crates/area/src/runner/tests/proofs/uploader.rs`, which failed
   before the fix.

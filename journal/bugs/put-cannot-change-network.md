@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** It was judged with the files in force alone.
 - **Fix:** The folder is read as if the sent file were in it. The API still takes no file that `area.toml` doesn't name, and can't mend two files that were never good, since 200 means in force.
 - **Cost:** None.
-- **Test:** `crates/area/src/station/tests/in_force.rs`, `settings_that_are_sent_may_name_another_network`. It failed with the fix taken out.
+- **Test:** `crates/area/src/runner/tests/in_force.rs`, `settings_that_are_sent_may_name_another_network`. It failed with the fix taken out.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The overtaken forecast was judged with the folder's newest other files, though those came after it.
 - **Tried:** The listener numbers every change. Overtaken files are judged in that order, each with the files that came before it.
 - **Fix:** A backlog of [documents](../area-documents.md) is judged in rounds that end together, so an earlier forecast keeps the earlier figures.
-- **Test:** `a_queued_forecast_keeps_its_unit_when_the_next_has_another` in `crates/area/src/station/tests/queues.rs`.
+- **Test:** `a_queued_forecast_keeps_its_unit_when_the_next_has_another` in `crates/area/src/runner/tests/queues.rs`.

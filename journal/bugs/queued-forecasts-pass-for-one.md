@@ -13,4 +13,4 @@ State: fixed. Rank 1.
   Neither side is safe: to hold after one forecast is [restart-over-roll-holds](restart-over-roll-holds.md), at 150% in plain use. So the outputs stand, and the warning `forecast` asks for a forecast with that period.
   Two that are written in place within one look pass for one too: 147%, with no warning (`--running --in-place`). The second overwrites the first's bytes.
 - **Fix:** Each forecast is [a document of its own](../area-documents.md), so none is overwritten. For each period, the highest revision with such a row stands.
-- **Test:** `a_row_that_was_changed_and_dropped_during_a_stop_stands` and `so_does_one_that_comes_after_the_forecast_that_dropped_it` in `crates/area/src/station/tests/queues.rs`.
+- **Test:** `a_row_that_was_changed_and_dropped_during_a_stop_stands` and `so_does_one_that_comes_after_the_forecast_that_dropped_it` in `crates/area/src/runner/tests/queues.rs`.

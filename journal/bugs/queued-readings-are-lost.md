@@ -9,4 +9,4 @@ State: fixed. Rank 1.
 - **What that left:** A charger's own file that is replaced during a stop, by one with every battery, still goes unnoticed. A schedule then passed that put the charger 0.356 MWh behind its plan, where 0.25 is allowed, with no alarm.
   A charger needs no reading, so a whole file may lack it too.
 - **Fix:** Each file is [a document of its own](../area-documents.md). For each store the latest reading stands, and a missing row says nothing.
-- **Test:** `each_stores_own_file_counts_after_a_stop` in `crates/area/src/station/tests/queues.rs`.
+- **Test:** `each_stores_own_file_counts_after_a_stop` in `crates/area/src/runner/tests/queues.rs`.

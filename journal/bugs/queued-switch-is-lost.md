@@ -10,4 +10,4 @@ State: fixed. Rank 1.
 - **What that left:** A stopped area. One file and two leave the same folder, and there is no earlier `ties.csv` to keep a hard link to. To hold after any file that lacks a tie would stop the area for one switch over a restart. The same goes for a folder with no listener.
   A sender that has been repeating its rows is taken to send whole files. If it then sends a tie's first switch alone, and that file is lost, nothing is asked: the registry keeps the old feeder, and `/health` answers 200.
 - **Fix:** Each file is [a document of its own](../area-documents.md). Its switches are reported in order of revision, after a stop too.
-- **Test:** `every_switch_from_a_stop_is_reported_in_order_and_no_lower_one` in `crates/area/src/station/tests/queues.rs`.
+- **Test:** `every_switch_from_a_stop_is_reported_in_order_and_no_lower_one` in `crates/area/src/runner/tests/queues.rs`.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** Rows were kept only from the forecasts that the guard happened to see.
 - **Fix:** They are kept from each as it is displaced.
 - **Cost:** None.
-- **Test:** `a_dropped_row_is_the_last_that_was_in_force_however_briefly` in `crates/area/src/station/tests/live.rs`, seen to fail with the fix taken out.
+- **Test:** `a_dropped_row_is_the_last_that_was_in_force_however_briefly` in `crates/area/src/runner/tests/live.rs`, seen to fail with the fix taken out.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The receipt was judged like new input.
 - **Fix:** Its rows for other ties are passed over.
 - **Cost:** None.
-- **Test:** `its_own_receipt_for_a_tie_that_is_gone_stops_nothing` in `crates/area/src/station/tests/in_force.rs`, seen to fail with the fix taken out. The tester's script holds.
+- **Test:** `its_own_receipt_for_a_tie_that_is_gone_stops_nothing` in `crates/area/src/runner/tests/in_force.rs`, seen to fail with the fix taken out. The tester's script holds.

@@ -9,5 +9,5 @@ State: fixed. Rank 1.
   [gateway-points](../gateway-points.md).
 - **Cost:** None.
 - **Test:** `tests/bugs/gateway/refused-breaker-still-passes.py`, which the tester saw fail on `7cef2689`. Also
-  `a_move_that_cannot_be_saved_leaves_no_day_and_is_not_acknowledged` in `crates/area/src/station/tests/switchyard.rs`, which uses the new
+  `a_move_that_cannot_be_saved_leaves_no_day_and_is_not_acknowledged` in `crates/area/src/runner/tests/point_overlay.rs`, which uses the new
   messages and so was not run on the old code.

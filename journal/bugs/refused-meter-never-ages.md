@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The file was accepted first, and its age counted.
 - **Fix:** It is refused on arrival, so the last good file and its time stay.
 - **Cost:** None.
-- **Test:** `crates/area/src/station/tests/in_force.rs`, `a_restart_after_any_refused_file_finds_the_same_inputs_in_force`. It failed with the fix taken out.
+- **Test:** `crates/area/src/runner/tests/in_force.rs`, `a_restart_after_any_refused_file_finds_the_same_inputs_in_force`. It failed with the fix taken out.

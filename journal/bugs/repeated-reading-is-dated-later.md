@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** A row is dated no later than its file came, and each file dated it afresh.
 - **Fix:** A row that the last file had keeps its date.
 - **Cost:** None.
-- **Test:** `a_fast_gauges_row_keeps_its_date_when_another_file_repeats_it` in `crates/area/src/station/tests/accounts.rs` failed without the fix.
+- **Test:** `a_fast_gauges_row_keeps_its_date_when_another_file_repeats_it` in `crates/area/src/runner/tests/accounts.rs` failed without the fix.

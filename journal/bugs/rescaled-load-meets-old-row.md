@@ -7,5 +7,5 @@ State: fixed. Rank 2.
 - **Cause:** The dropped row was multiplied by the new `p_mw`.
 - **Fix:** The dropped rows are forgotten once the figures of a load with a profile change. Plants and chargers were left out, [wrongly](reimported-plant-meets-old-row.md).
 - **Cost:** After such an edit, a period that the forecast lacks loses its outputs, with an alarm, as in 0.2.0.
-- **Test:** `a_dropped_row_keeps_its_megawatts_when_its_load_is_restated` in `crates/area/src/station/tests/live.rs`, seen to fail without the fix.
+- **Test:** `a_dropped_row_keeps_its_megawatts_when_its_load_is_restated` in `crates/area/src/runner/tests/live.rs`, seen to fail without the fix.
 - **Since:** [The redesign](../station.md) replaced that fix. The test named is the scenario that took the first one's place.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Removing or withdrawing outputs didn't touch the record.
 - **Fix:** A restart keeps `running.csv`. Every write, withdrawal and removal is booked from what the files then have.
 - **Cost:** The two small files are read back after each write.
-- **Test:** `outputs_that_a_restart_withdraws_are_not_counted` in `crates/area/src/station/tests/live.rs`, seen to fail with the fix taken out. `the_running_period_keeps_its_outputs_through_a_restart` has the other half.
+- **Test:** `outputs_that_a_restart_withdraws_are_not_counted` in `crates/area/src/runner/tests/live.rs`, seen to fail with the fix taken out. `the_running_period_keeps_its_outputs_through_a_restart` has the other half.

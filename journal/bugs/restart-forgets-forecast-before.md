@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The earlier forecast was only in memory.
 - **Fix:** The dropped rows are saved.
 - **Cost:** As for `rolled-forecast-unverifiable`.
-- **Test:** `a_dropped_row_outlasts_a_restart` in `crates/area/src/station/tests/live.rs`, seen to fail with the fix taken out.
+- **Test:** `a_dropped_row_outlasts_a_restart` in `crates/area/src/runner/tests/live.rs`, seen to fail with the fix taken out.

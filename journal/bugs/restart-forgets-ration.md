@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** The count started at 0.
 - **Fix:** From 4 MB on it is saved, in `state/quota`.
 - **Cost:** A sync after each summary from then on, which nothing waits for. A lost `state` still forgets the count.
-- **Test:** `a_restart_remembers_how_much_of_the_quota_is_used` in `crates/area/src/station/tests/readings.rs`, seen to fail without the fix.
+- **Test:** `a_restart_remembers_how_much_of_the_quota_is_used` in `crates/area/src/runner/tests/readings.rs`, seen to fail without the fix.

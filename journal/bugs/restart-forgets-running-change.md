@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The record was saved only when the newest outputs changed.
 - **Fix:** It is saved after every change. It also has a hash of each period's rows, and a start that finds other rows trusts no earlier reading.
 - **Cost:** After a kill between a write and its sync, or a power cut that loses the outputs, batteries idle until they are read.
-- **Test:** `the_running_period_is_guarded_and_its_changes_outlast_a_restart` in `crates/area/src/station/tests/live.rs`, seen to fail with the fix taken out.
+- **Test:** `the_running_period_is_guarded_and_its_changes_outlast_a_restart` in `crates/area/src/runner/tests/live.rs`, seen to fail with the fix taken out.

@@ -12,4 +12,4 @@ State: fixed. Rank 1.
   A gain is now worked out without the charge.
 - **Cost:** One or two more judgements of each period at a start. If input changed while the area was down, and the running period's outputs are still right but no longer the blend's,
   the day's files end after that period, with a warning, until the next input or schedule. Outputs that had been withdrawn before the start are sought afresh, as before.
-- **Test:** `crates/area/src/station/tests/restarts.rs`. Its first three tests were seen to fail without the fix, and the fourth guards against keeping wrong outputs. The last was seen to fail with gains as they were. The tester's script now holds.
+- **Test:** `crates/area/src/runner/tests/restarts.rs`. Its first three tests were seen to fail without the fix, and the fourth guards against keeping wrong outputs. The last was seen to fail with gains as they were. The tester's script now holds.

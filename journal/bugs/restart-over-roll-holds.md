@@ -12,4 +12,4 @@ State: fixed. Rank 1.
   Both histories were also run on the real program, with the first forecast a repeat, or raising the load from 2.5 to 3.5 MW. The forecast and its link had the same bytes, link counts and 2 s between their stamps.
   The old row's outputs, which the first history needs, load the line to 147% in the second.
 - **Fix:** Every forecast from a stop is [a document of its own](../area-documents.md), so none can have come and gone, and no row need be forgotten.
-- **Test:** `a_forecast_that_rolls_on_twice_during_a_stop_costs_no_outputs` in `crates/area/src/station/tests/queues.rs`.
+- **Test:** `a_forecast_that_rolls_on_twice_during_a_stop_costs_no_outputs` in `crates/area/src/runner/tests/queues.rs`.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** It was verified before the running period had been aimed again.
 - **Fix:** Verification first waits for that, for 10 s at most.
 - **Cost:** A result may wait for one more search.
-- **Test:** `a_restart_aims_the_running_period_again_before_it_verifies_the_next` in `crates/area/src/station/tests/live.rs`, seen to fail with the fix taken out.
+- **Test:** `a_restart_aims_the_running_period_again_before_it_verifies_the_next` in `crates/area/src/runner/tests/live.rs`, seen to fail with the fix taken out.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Each store's newest reading was only in memory.
 - **Fix:** It is saved (`station/gauges.rs`).
 - **Cost:** A sync of `state/readings` (format 1) for each new `charge.csv`, on a thread of its own. A trial has none.
-- **Test:** `a_restart_does_not_bring_a_late_retry_into_force` in `crates/area/src/station/tests/unknown.rs`, seen to fail before the fix.
+- **Test:** `a_restart_does_not_bring_a_late_retry_into_force` in `crates/area/src/runner/tests/unknown.rs`, seen to fail before the fix.

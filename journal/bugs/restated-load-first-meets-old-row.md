@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The dropped rows were forgotten, and at once taken again from the old forecast, which was still in force. Only loads of the same id were compared.
 - **Fix:** No row is kept from the forecast that is in force when a load is restated, after a restart too. A new id counts as restated if loads have left its column, and none had its figures.
 - **Cost:** The area can't tell whether that forecast was made for the old figures or the new. So a period that the next one drops before it has ended loses its outputs, with an alarm.
-- **Test:** `a_load_may_be_restated_before_its_forecast_or_under_another_id` in `crates/area/src/station/tests/live.rs`, seen to fail without the fix.
+- **Test:** `a_load_may_be_restated_before_its_forecast_or_under_another_id` in `crates/area/src/runner/tests/live.rs`, seen to fail without the fix.

@@ -9,4 +9,4 @@ State: fixed. Rank 3.
   and the column makes up for that to within 5% on a logarithmic scale, the dropped row is converted too.
   Until then, the schedule is judged both ways. It passes if it can be carried either way, with outputs that are safe both ways, and fails if it fails both ways.
 - **Cost:** Two verifications in that case. Where the two readings disagree, the same files stand for a plant that passes and one that doesn't, so `unverifiable` is the only true result.
-- **Test:** The two `a_schedule_is_verified_though_` tests and `a_dropped_row_is_converted_with_its_plant` in `crates/area/src/station/tests/judged.rs`. Each failed without its fix.
+- **Test:** The two `a_schedule_is_verified_though_` tests and `a_dropped_row_is_converted_with_its_plant` in `crates/area/src/runner/tests/judged.rs`. Each failed without its fix.

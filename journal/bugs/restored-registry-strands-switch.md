@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** It waited for the revision that had acknowledged the switch, and sent nothing again.
 - **Fix:** When the ties' revision falls, it forgets that one and reports the switches in its files again, as a start does.
 - **Cost:** None known.
-- **Test:** `a_registry_that_has_gone_back_is_told_the_last_switch_again` in `crates/area/src/station/tests/judged.rs`, seen to fail without the fix.
+- **Test:** `a_registry_that_has_gone_back_is_told_the_last_switch_again` in `crates/area/src/runner/tests/judged.rs`, seen to fail without the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Files that were placed within 10 s of each other may have come in one copy. An old file with an old date is what a restore brings, so it gave way to the active copy's. To suspect such a list would have brought the hold of [slow-restore-holds-successor](slow-restore-holds-successor.md) to restores that keep dates.
 - **Fix:** [The copies exchange numbered documents](../pair-documents.md). A list that is sent anew has a higher revision, and no date is read. The active copy now gets it too, before any takeover.
 - **Cost:** A feed that writes to the folder must number its files.
-- **Test:** `tests/bugs/deliveries/restored-standby-drops-old-dated-list.py`, and `a_former_list_with_its_old_date_counts_though_it_reaches_only_a_standby_just_restored` in `crates/area/src/station/tests/pair/numbered.rs`.
+- **Test:** `tests/bugs/deliveries/restored-standby-drops-old-dated-list.py`, and `a_former_list_with_its_old_date_counts_though_it_reaches_only_a_standby_just_restored` in `crates/area/src/runner/tests/pair/numbered.rs`.

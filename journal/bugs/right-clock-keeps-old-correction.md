@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** It kept its correction over the jump.
 - **Fix:** A jump of the correction's size ends the correction.
 - **Cost:** None.
-- **Test:** `a_clock_that_is_set_right_loses_its_correction` in `crates/area/src/station/tests/clocks.rs`. The tester's script failed before, and holds.
+- **Test:** `a_clock_that_is_set_right_loses_its_correction` in `crates/area/src/runner/tests/clocks.rs`. The tester's script failed before, and holds.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** With no cycle it went by the clock, and that was the machine's, with no tolerance.
 - **Fix:** It goes by the corrected clock, with a minute to spare. With no cycle, it takes the forecast's start if that is later, and a refusal says that the cycle is not yet known.
 - **Cost:** None.
-- **Test:** `a_reading_for_a_cycle_that_is_ahead_of_the_clock_is_taken_before_the_registry_answers` in `crates/area/src/station/tests/in_force.rs` and `a_meter_is_judged_by_the_corrected_clock_while_cycles_are_held_up` in `clocks.rs`, seen to fail with the fix taken out. The tester's script holds.
+- **Test:** `a_reading_for_a_cycle_that_is_ahead_of_the_clock_is_taken_before_the_registry_answers` in `crates/area/src/runner/tests/in_force.rs` and `a_meter_is_judged_by_the_corrected_clock_while_cycles_are_held_up` in `clocks.rs`, seen to fail with the fix taken out. The tester's script holds.

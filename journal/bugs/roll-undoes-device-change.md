@@ -13,4 +13,4 @@ State: fixed. Rank 1.
 - **Cost:** A real change that comes with an opposite change of its column is taken for a possible restatement. Its outputs are then judged
   both ways, but may miss the setpoint.
 - **Test:** `a_roll_of_the_forecast_undoes_no_real_change` and `a_change_that_may_be_real_gets_outputs_that_are_safe_both_ways` in
-  `crates/area/src/station/tests/judged.rs` failed without the fix.
+  `crates/area/src/runner/tests/judged.rs` failed without the fix.

@@ -8,4 +8,4 @@ State: fixed. Rank 3.
 - **Fix:** That list lasts for one look, and pruning uses none.
 - **Cost:** A new proof's shared pages are read back too.
 - **Test:** `a_new_proof_is_stored_whole_though_the_store_has_lost_the_pages_that_it_shares` in
-  `crates/area/src/station/tests/proofs/depot.rs`, which failed before the fix.
+  `crates/area/src/runner/tests/proofs/uploader.rs`, which failed before the fix.

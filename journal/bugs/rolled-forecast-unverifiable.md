@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Verification knew only the newest forecast.
 - **Fix:** A row that a forecast drops stays as it last stood (`station/recall.rs`), for verification and for aiming.
 - **Cost:** 36 rows are kept in `state/recent-rows`, and synced when they change.
-- **Test:** `a_forecast_that_rolls_on_before_the_verification_costs_nothing` in `crates/area/src/station/tests/live.rs`, seen to fail with the fix taken out.
+- **Test:** `a_forecast_that_rolls_on_before_the_verification_costs_nothing` in `crates/area/src/runner/tests/live.rs`, seen to fail with the fix taken out.

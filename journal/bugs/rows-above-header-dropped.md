@@ -9,4 +9,4 @@ State: fixed. Rank 1.
   single word there was tried first, but refused titles, and missed ids with spaces.
 - **Cost:** None.
 - **Test:** `data_above_the_header_is_refused_and_titles_are_not` in `crates/grid/tests/inputs/tables.rs`, seen to fail without the fix.
-  `an_outage_above_the_header_is_refused_and_a_title_is_not` in `crates/area/src/station/tests/readings.rs` was not run without it.
+  `an_outage_above_the_header_is_refused_and_a_title_is_not` in `crates/area/src/runner/tests/readings.rs` was not run without it.

@@ -7,5 +7,5 @@ State: fixed. Rank 1.
 - **Cause:** The loss was saved only with the next change of outputs.
 - **Fix:** It is saved with the new incarnation. If that save is lost, the next start finds a gap in the incarnations.
 - **Cost:** None more than `standby-and-back`.
-- **Test:** `a_rollback_that_nothing_shows_leaves_the_truth_within_bounds_at_every_later_start` in `crates/area/src/station/tests/unknown.rs`. Its predecessor was seen to fail with the fix taken out. The tester's script holds.
+- **Test:** `a_rollback_that_nothing_shows_leaves_the_truth_within_bounds_at_every_later_start` in `crates/area/src/runner/tests/unknown.rs`. Its predecessor was seen to fail with the fix taken out. The tester's script holds.
 - **Since:** [The redesign](../station.md) replaced that fix. The test named is the scenario that took the first one's place.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Such an order didn't move the date that the area went by.
 - **Fix:** It goes by the latest date in the tie's history or, if the last switch has none, by when it heard of that.
 - **Cost:** As for `switched-battery-keeps-old-charge`.
-- **Test:** `an_administrators_order_is_a_switch_too` in `crates/area/src/station/tests/unknown.rs`, seen to fail with the fix taken out.
+- **Test:** `an_administrators_order_is_a_switch_too` in `crates/area/src/runner/tests/unknown.rs`, seen to fail with the fix taken out.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** `clipped_chargers` and `stores_after` took the plan's share unclipped.
 - **Fix:** Both clip it to the rating. Within one day's limits the excess still uses up leeway, as in 0.2.0, which is safe.
 - **Cost:** None.
-- **Test:** `a_charger_that_draws_its_rating_is_on_a_plan_of_more` in `crates/area/src/station/tests/unknown.rs`, seen to fail without the fix.
+- **Test:** `a_charger_that_draws_its_rating_is_on_a_plan_of_more` in `crates/area/src/runner/tests/unknown.rs`, seen to fail without the fix.

@@ -10,9 +10,9 @@ State: fixed. Rank 1.
   Rows that already stood are judged again at the next question, within a minute.
 - **Cost:** A paused virtual machine looks the same, so its stores offer less until they are read. A live verification waits for one
   round trip to the replicas, or 2 s at most.
-- **Test:** `time_that_the_machine_has_missed_is_a_gap` in `crates/area/src/station/tests/accounts.rs` failed without the fix.
+- **Test:** `time_that_the_machine_has_missed_is_a_gap` in `crates/area/src/runner/tests/accounts.rs` failed without the fix.
   The script's `--unnoticed` covers the question before a verification.
 - **Earlier:** A model developer found the same for a snapshot of the disk alone, as what the fix of `snapshot-keeps-old-account` left. That
   had looked for signs in the registry. Since then, time after the journal's last heartbeat widens each store's interval at full power
   ([the station](../station.md)), after plain downtime too. Its test is
-  `a_rollback_that_nothing_shows_leaves_the_truth_within_bounds_at_every_later_start` in `crates/area/src/station/tests/unknown.rs`.
+  `a_rollback_that_nothing_shows_leaves_the_truth_within_bounds_at_every_later_start` in `crates/area/src/runner/tests/unknown.rs`.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** The file's arrival was dated before the clock was checked.
 - **Fix:** Such a date moves with the correction, and the rows are judged again.
 - **Cost:** None.
-- **Test:** `a_start_under_a_wrong_clock_that_is_checked_at_once_costs_nothing` in `crates/area/src/station/tests/clocks.rs`, seen to fail with the fix taken out. The tester's script holds.
+- **Test:** `a_start_under_a_wrong_clock_that_is_checked_at_once_costs_nothing` in `crates/area/src/runner/tests/clocks.rs`, seen to fail with the fix taken out. The tester's script holds.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** That time was taken for the file's arrival.
 - **Fix:** The arrival is when the area first saw those bytes, and is saved.
 - **Cost:** A file that came while the area was down is still judged by its own time (`future-charge-while-down`).
-- **Test:** `a_slow_time_of_modification_puts_no_reading_in_the_future` in `crates/area/src/station/tests/unknown.rs`, seen to fail with the fix taken out.
+- **Test:** `a_slow_time_of_modification_puts_no_reading_in_the_future` in `crates/area/src/runner/tests/unknown.rs`, seen to fail with the fix taken out.

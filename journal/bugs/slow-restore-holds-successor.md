@@ -9,4 +9,4 @@ State: fixed. Rank 2.
   Take a restore that is whole, after which the battery comes back, and the same empty list reaches only the stopped standby. On the real program both left the same bytes with the same dates, and there the standby's list is the right one.
 - **Fix:** [The copies exchange numbered documents](../pair-documents.md). A restore brings only old revisions, however long it takes, so the two cases no longer look alike.
 - **Cost:** A feed that writes to the folder must number its files.
-- **Test:** `tests/bugs/deliveries/slow-restore-holds-successor.py`, also with `--stalled`, and `a_restore_that_gives_its_list_the_latest_date_undoes_nothing_and_holds_no_successor` in `crates/area/src/station/tests/pair/numbered.rs`.
+- **Test:** `tests/bugs/deliveries/slow-restore-holds-successor.py`, also with `--stalled`, and `a_restore_that_gives_its_list_the_latest_date_undoes_nothing_and_holds_no_successor` in `crates/area/src/runner/tests/pair/numbered.rs`.

@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** The search for new outputs went through all 96 periods before the first was written, and so outlasted the 2.25 s that wrong outputs may stand.
 - **Fix:** Wrong outputs get a search for their own period alone. The rest of the day follows.
 - **Cost:** The day's files have one period meanwhile.
-- **Test:** `wrong_outputs_are_replaced_without_waiting_for_the_rest_of_the_day` in `crates/area/src/station/tests/searches.rs`.
+- **Test:** `wrong_outputs_are_replaced_without_waiting_for_the_rest_of_the_day` in `crates/area/src/runner/tests/searches.rs`.

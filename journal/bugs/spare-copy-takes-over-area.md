@@ -8,5 +8,5 @@ State: fixed. Rank 2.
 - **Fix:** `areas_in`, which the gateway and `handover` use too, leaves out a folder that has the identity of an area whose own folder
   stands beside it. A lone folder of another name still runs.
 - **Cost:** Each look reads every config and certificate.
-- **Test:** `a_spare_copy_beside_an_areas_own_folder_is_not_run` in `crates/area/src/operator.rs` was not seen to fail. The script fails on
+- **Test:** `a_spare_copy_beside_an_areas_own_folder_is_not_run` in `crates/pool/src/lib.rs` was not seen to fail. The script fails on
   `7cef2689`.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Lowering a plant's most to the proved one lowered its least too.
 - **Fix:** Its most is never lowered below its least.
 - **Cost:** None.
-- **Test:** `a_machine_that_has_started_since_the_proof_gives_its_least` in `crates/area/src/station/tests/margins.rs`, seen to fail with the fix taken out.
+- **Test:** `a_machine_that_has_started_since_the_proof_gives_its_least` in `crates/area/src/runner/tests/margins.rs`, seen to fail with the fix taken out.

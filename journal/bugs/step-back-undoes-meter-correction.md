@@ -21,5 +21,5 @@ State: fixed. Rank 1.
 
   A cut-off copy learns how far the time went back, but not when, nor which side of the step the other copy's row is on.
 - **Cost:** A feed must number its files.
-- **Test:** `tests/bugs/payments/clock-jump-undoes-meter-correction.py --replicas`, and `no_wrong_clock_undoes_a_correction` in `crates/area/tests/payments.rs`.
+- **Test:** `tests/bugs/payments/clock-jump-undoes-meter-correction.py --replicas`, and `no_wrong_clock_undoes_a_correction` in `crates/agent/tests/payments.rs`.
   `waiting-row-keeps-its-place.py`, with and without `--after`, has the other two cases.

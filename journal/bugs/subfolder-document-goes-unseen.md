@@ -6,4 +6,4 @@ State: fixed. Rank 1.
 - **How it showed:** `grid/network@7.m` and its marker got no answer and no alarm, and the old ratings stayed.
 - **Cause:** Only the folder itself was listed.
 - **Fix:** The network's subfolder is listed too. A folder outside may be shared, so nothing is taken from there.
-- **Test:** `a_network_in_a_subfolder_is_delivered_there` in `crates/area/src/station/tests/queues.rs`.
+- **Test:** `a_network_in_a_subfolder_is_delivered_there` in `crates/area/src/runner/tests/queues.rs`.

@@ -7,5 +7,5 @@ State: fixed. Rank 1.
 - **Cause:** The station heard of ties only when the publisher or the reporter called it.
 - **Fix:** Each view goes straight to the station, as `Event::Viewed`. Its ties are laid over any older setting that a call still names.
 - **Cost:** One more step of the state machine for each view.
-- **Test:** `a_switch_reaches_the_outputs_while_the_agent_is_at_work_on_an_older_view` in `crates/area/src/station/tests/judged.rs` failed
+- **Test:** `a_switch_reaches_the_outputs_while_the_agent_is_at_work_on_an_older_view` in `crates/area/src/runner/tests/judged.rs` failed
   without the fix. It then sent `Event::Opened`, and a less complete tie. Only the script covers the agent.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** A reading was carried forward along this area's outputs only.
 - **Fix:** A reading from before its section last switched is not used. Two ways round that were found later: `set-feeder-keeps-old-charge` and `switched-in-battery-keeps-old-charge`.
 - **Cost:** After a switch, the section's batteries idle and its chargers keep to their plan until they are read.
-- **Test:** `a_battery_that_changes_its_feeder_must_be_read_again` in `crates/area/src/station/tests/unknown.rs`, seen to fail with the fix taken out.
+- **Test:** `a_battery_that_changes_its_feeder_must_be_read_again` in `crates/area/src/runner/tests/unknown.rs`, seen to fail with the fix taken out.

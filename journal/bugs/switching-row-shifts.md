@@ -8,4 +8,4 @@ State: fixed. Rank 1.
 - **Fix:** Both take names. The journal pins each reference to the element that it first meant, and the area has no summary or outputs while one means another. Delivering the same row again doesn't move the pin, since a feed may repeat itself.
 - **Cost:** A network that changes while `state` is lost has no pin to be checked against. Names are safe then too.
 - **The same kind:** A tester then swapped two buses' numbers under an unchanged `devices.csv`, and a line carried 245%. That is refused where the buses have names (`a_device_must_follow_its_bus_to_a_new_number` in `crates/grid`). Without names it goes unnoticed.
-- **Test:** `crates/area/src/station/tests/networks.rs`.
+- **Test:** `crates/area/src/runner/tests/networks.rs`.

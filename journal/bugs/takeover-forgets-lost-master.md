@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The fix of `gateway-link-loss-unseen` kept only in memory that a master was ever linked.
 - **Fix:** The journal has which gateways carry outputs, and until when their link is accounted for. The registry witnesses the first, for a wiped or restored copy. See [gateway-points](../gateway-points.md#whether-the-plant-follows-a-master).
 - **Cost:** Two journal entries. A restart no longer takes an area back to the output files: its gateway must run once without outputs.
-- **Test:** `tests/bugs/gateway/takeover-forgets-lost-master.py`, which failed without the fix, and the area's `station/tests/masters.rs`.
+- **Test:** `tests/bugs/gateway/takeover-forgets-lost-master.py`, which failed without the fix, and the area's `runner/tests/masters.rs`.

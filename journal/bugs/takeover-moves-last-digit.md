@@ -7,4 +7,4 @@ State: fixed. Rank 3.
 - **Cause:** Two were found by reading. A plain output could be made again as the mean of two rounded ends. And rows that differed only in their last digit counted as equal, so the record could lack such a change. Which struck that seed is not known, since it no longer failed before the fix.
 - **Fix:** The plain output as written stands for that mean, and rows are compared exactly.
 - **Cost:** None.
-- **Test:** `so_do_those_for_the_ends_of_the_band`, in `crates/area/src/station/tests/restarts.rs`, now demands the same digits. No test was found that shows the second cause.
+- **Test:** `so_do_those_for_the_ends_of_the_band`, in `crates/area/src/runner/tests/restarts.rs`, now demands the same digits. No test was found that shows the second cause.

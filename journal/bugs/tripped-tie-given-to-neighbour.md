@@ -9,5 +9,5 @@ State: fixed. Rank 1.
   outputs. See [gateway-points](../gateway-points.md).
 - **Cost:** A transfer to a neighbour that has no point needs a `ties.csv`. An area holds while a section that it should feed is dead.
 - **Test:** `tests/bugs/gateway/tripped-tie-given-to-neighbour.py`, which the tester saw fail on `7cef2689`. Also
-  `only_a_closing_reports_a_feeder_and_a_contradiction_leaves_no_day` in `crates/area/src/station/tests/switchyard.rs`, which uses the new
+  `only_a_closing_reports_a_feeder_and_a_contradiction_leaves_no_day` in `crates/area/src/runner/tests/point_overlay.rs`, which uses the new
   messages and so was not run on the old code.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** A copy ships a file that it knows to be old with no date. The other took that file's arrival for a new delivery.
 - **Fix:** A file that is shipped with no date gets none.
 - **Cost:** None.
-- **Test:** `two_copies_that_both_lack_a_noted_list_go_on_knowing_it`, in `crates/area/src/station/tests/pair/numbered.rs`. [Numbered documents](../pair-documents.md) have since replaced that fix.
+- **Test:** `two_copies_that_both_lack_a_noted_list_go_on_knowing_it`, in `crates/area/src/runner/tests/pair/numbered.rs`. [Numbered documents](../pair-documents.md) have since replaced that fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** An unknown charger counted as fully behind, which is cautious only one way.
 - **Fix:** It keeps to its plan, with a warning, until it is read.
 - **Cost:** A charger that is never read offers nothing once its tie has switched or the record is lost.
-- **Test:** `a_charger_whose_state_is_unknown_keeps_to_its_plan` in `crates/area/src/station/tests/unknown.rs`, seen to fail with the fix taken out.
+- **Test:** `a_charger_whose_state_is_unknown_keeps_to_its_plan` in `crates/area/src/runner/tests/unknown.rs`, seen to fail with the fix taken out.

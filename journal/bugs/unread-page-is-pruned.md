@@ -11,5 +11,5 @@ State: fixed. Rank 1.
   part of a proof.
 - **Cost:** A proof that is damaged for good is a `fault` until it is moved out of the archive. Earlier receipts are void, so each proof is
   checked once more.
-- **Test:** `a_proof_with_a_page_that_cannot_be_read_is_a_fault_and_is_not_pruned` in `crates/area/src/station/tests/proofs/depot.rs`, which
+- **Test:** `a_proof_with_a_page_that_cannot_be_read_is_a_fault_and_is_not_pruned` in `crates/area/src/runner/tests/proofs/uploader.rs`, which
   failed before the fix.

@@ -7,5 +7,5 @@ State: fixed. Rank 2.
 - **Cause:** The old record still matched the files.
 - **Fix:** A record that can't be brought up to date is removed.
 - **Cost:** After such a restart, batteries idle until they are read.
-- **Test:** `a_record_that_could_not_be_kept_up_vouches_for_nothing_since` in `crates/area/src/station/tests/unknown.rs`. Its predecessor was seen to fail with the fix taken out.
+- **Test:** `a_record_that_could_not_be_kept_up_vouches_for_nothing_since` in `crates/area/src/runner/tests/unknown.rs`. Its predecessor was seen to fail with the fix taken out.
 - **Since:** [The redesign](../station.md) replaced that fix. The test named is the scenario that took the first one's place.

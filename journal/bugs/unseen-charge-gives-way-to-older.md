@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Readings were compared only when a day was made from them.
 - **Fix:** They are compared as each file is put in force.
 - **Cost:** None.
-- **Test:** `a_late_retry_does_not_replace_a_newer_reading` in `crates/area/src/station/tests/unknown.rs`, seen to fail before the fix.
+- **Test:** `a_late_retry_does_not_replace_a_newer_reading` in `crates/area/src/runner/tests/unknown.rs`, seen to fail before the fix.

@@ -7,4 +7,4 @@ State: fixed. Rank 2.
 - **Cause:** `0e0760a` saves only the newest orders, and rows that had none were dropped in silence.
 - **Fix:** They raise an alarm until their period ends. They can't be kept, since nothing says what they must achieve.
 - **Cost:** Upgrade an area between a period's start and the next gate, while it has no `running.csv`.
-- **Test:** `outputs_whose_orders_are_lost_go_with_an_alarm` in `crates/area/src/station/tests/live.rs`, seen to fail with the fix taken out.
+- **Test:** `outputs_whose_orders_are_lost_go_with_an_alarm` in `crates/area/src/runner/tests/live.rs`, seen to fail with the fix taken out.

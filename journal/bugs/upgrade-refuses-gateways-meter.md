@@ -6,4 +6,4 @@ State: fixed. Rank 2.
 - **How it showed:** The last `meter.csv` of 0.5.0's gateway was refused, with a lasting alarm.
 - **Cause:** The gateway's mark counted as a spare column.
 - **Fix:** First meter files are spared that check.
-- **Test:** `the_last_meter_file_of_a_gateway_counts` in `crates/area/src/station/tests/upgrades.rs`.
+- **Test:** `the_last_meter_file_of_a_gateway_counts` in `crates/area/src/runner/tests/upgrades.rs`.

@@ -1,7 +1,7 @@
 //! The area process.
 //!
-//! The [`agent`] keeps the area's promises to the registry. The station behind it reads the input
-//! folder, runs the numerics and writes the outputs.
+//! The [`agent`] keeps the area's promises to the registry. The [`station`] behind it makes every decision, and
+//! the [`runner`] here gives that its documents, threads, solver and other copy.
 
 mod api;
 mod os;

@@ -1,6 +1,6 @@
 //! A real area: its input folder, its solver and its outputs.
 //!
-//! [`state`] makes every decision. A [`StationRunner`] only brings it events, from its documents and the agent, and
+//! [`station::state`] makes every decision. A [`StationRunner`] only brings it events, from its documents and the agent, and
 //! carries out its commands.
 
 mod exit;
