@@ -146,3 +146,68 @@ fn a_label_passes_and_so_does_a_column_that_changes_nothing() {
         assert_eq!(refusal(LISTS[3], reading), None, "{reading}");
     }
 }
+
+#[test]
+fn cells_that_say_off_in_words_are_refused_under_any_name() {
+    let void = ["approval|approved|rejected", "workflow|Draft|released"];
+    assert_refused(&LISTS, "whether", &void);
+    let stopped = [
+        "connection|connected|disconnected",
+        "lifecycle|existing|planned",
+        "stage|Operational|Under construction",
+        "Zustand|aktiv|stillgelegt",
+        "mode|auto|off",
+        "oos||x",
+        "must_run|1|0",
+        "in_service|1|",
+        "result|executed|failed",
+        "type|actual|planned",
+    ];
+    let lists = [LISTS[0], LISTS[2]];
+    assert_refused(&lists, "whether", &stopped);
+    assert_refused(
+        &lists,
+        "when",
+        &[
+            "go_live||Q3 2028",
+            "cod|20200101|20300101",
+            "daily|08:00-16:00",
+        ],
+    );
+    assert_refused(&lists, "how much", &["coincidence|1|0.3"]);
+    assert_refused(
+        &LISTS[1..2],
+        "whether",
+        &["status|completed", "x|in service"],
+    );
+    assert_refused(&LISTS[..1], "whether", &["position|closed|open"]);
+}
+
+#[test]
+fn an_asset_registers_labels_pass() {
+    let labels = [
+        "install_date|2019-01-01|2020-02-02",
+        "Inbetriebnahme|01.05.2019",
+        "cod|20200101",
+        "submitted_at|2026-12-01",
+        "state|NY|CA",
+        "country|NO",
+        "model|Q.PEAK 2030",
+    ];
+    for (list, column) in LISTS.into_iter().flat_map(|it| labels.map(|own| (it, own))) {
+        assert_eq!(refusal(list, column), None, "{column} in {}", list[0]);
+    }
+    let opened = ["switching.csv", "branch,closed", "2,0"];
+    let dated = ["outages.csv", "row,from,until", "3,,"];
+    for (list, column) in [
+        (dated, "status|Scheduled|planned"),
+        (LISTS[2], "status|Operational|Operational"),
+        (opened, "state|open|Off"),
+        (opened, "normal_position|closed"),
+        (LISTS[1], "type|planned|forced"),
+        (LISTS[1], "type|planned"),
+        (LISTS[3], "mode|auto|off"),
+    ] {
+        assert_eq!(refusal(list, column), None, "{column} in {}", list[0]);
+    }
+}
