@@ -7,7 +7,7 @@ use summary::Costs;
 
 use crate::day::{Candidate, Day};
 use crate::incumbent::SAVINGS_LEFT;
-use crate::margin::{shortages, true_cost};
+use crate::margin::{shortages, true_cost, worst_by_branch};
 use crate::network::Model;
 use crate::search::Found;
 use crate::secure::{report, worth_of_higher_limits};
@@ -185,7 +185,9 @@ impl Answer {
             bound_voltages: found.bound.voltages,
             violations,
             security,
-            shortages,
+            shortages: worst_by_branch(shortages.clone()),
+            every_shortage: shortages,
+            voltage_shortages: Vec::new(),
             doubtful_areas: found.doubtful_areas,
             is_search_put_off,
             unpriced_plans: (self.are_plans_unpriced && !day.flexible.is_empty())

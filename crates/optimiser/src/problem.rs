@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use grid::Complex;
 pub use summary::Prices;
-use summary::{Costs, Miss, Security, Shortage, Violation};
+use summary::{Costs, Miss, Security, Shortage, Violation, VoltageShortage};
 
 use crate::{AreaSet, Bus, GridState, Violations};
 
@@ -148,6 +148,10 @@ pub struct Outcome {
     pub security: Security,
     /// Each branch that lacks room for the areas' misses, from the worst.
     pub shortages: Vec<Shortage>,
+    /// Those of every period and contingency.
+    pub(crate) every_shortage: Vec<Shortage>,
+    /// The worst for each bus's voltage.
+    pub voltage_shortages: Vec<VoltageShortage>,
     /// The areas whose sets gave the solve trouble. If it failed, they are the likeliest cause.
     pub doubtful_areas: Vec<usize>,
     /// Whether it has a violation, and haste or its size left further starts to a solve [at leisure](crate::Leads::at_leisure).

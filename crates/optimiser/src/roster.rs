@@ -56,7 +56,9 @@ impl<'a> Roster<'a> {
         });
         let mut areas = day.flexible.clone();
         for area in &mut areas {
-            area.tariff.stored = worths[area.site] / PERIOD_HOURS;
+            let settled = day.outlooks[0].margins.worths.get(area.index);
+            let worth = settled.map_or(worths[area.site], |it| it / day.model.money);
+            area.tariff.stored = worth / PERIOD_HOURS;
         }
         let teams = day
             .crew

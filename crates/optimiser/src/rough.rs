@@ -6,7 +6,7 @@ use crate::crew::Crew;
 use crate::day::Day;
 use crate::direction::hold_to_one_way;
 use crate::joint::Bound;
-use crate::margin::margins;
+use crate::margin::{Voltages, margins};
 use crate::network::{Bold, Dispatch};
 use crate::ramp::Corridors;
 use crate::search::Found;
@@ -27,7 +27,7 @@ pub fn schedule_roughly(
     threads: usize,
     haste: Hurry,
 ) -> Outcome {
-    without_guards(grid, rules, |rules| {
+    let outcome = without_guards(grid, rules, |rules| {
         Crew::with(threads.min(outlooks.len()), |crew| {
             let margins = margins(crew, grid, rules, outlooks, areas);
             let mut outlooks = Vec::from_iter(outlooks.iter().map(Conditions::from));
@@ -44,7 +44,14 @@ pub fn schedule_roughly(
                 false => either_way,
             }
         })
-    })
+    });
+    let voltages = Voltages {
+        given: (grid, rules),
+        outlooks,
+        areas,
+        threads,
+    };
+    voltages.name_shortages(outcome)
 }
 
 fn on_plan(day: &Day, haste: Hurry) -> Found {

@@ -264,6 +264,13 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
         binding: binding(inputs.grid.case(), &ramps, &outcome.periods),
         security: outcome.security.studied(),
         shortages: Vec::from_iter(outcome.shortages.iter().take(SHORTAGES_LISTED).cloned()),
+        voltage_shortages: Vec::from_iter(
+            outcome
+                .voltage_shortages
+                .iter()
+                .take(SHORTAGES_LISTED)
+                .cloned(),
+        ),
         unheeded: unheeded::passed(inputs.grid.case(), &outcome.periods),
         stored_energy_spent: outcome.stored_energy_spent,
         ..Findings::new(ending, outcome.penalty, &violations)

@@ -31,6 +31,9 @@ pub struct Findings {
     /// The branches that lack most room for the areas' misses, from the worst.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shortages: Vec<Shortage>,
+    /// The same for buses' voltages.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub voltage_shortages: Vec<VoltageShortage>,
     /// Alarms for limits that the case states, and that no solve keeps.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheeded: Vec<String>,
@@ -46,6 +49,17 @@ pub struct Shortage {
     pub contingency: Option<String>,
     pub loading_mva: f64,
     pub rating_mva: f64,
+}
+
+/// A bus that keeps its range and its areas' supplies at the setpoints, but may not if areas miss them by their stated errors.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VoltageShortage {
+    /// Its number in the transmission case.
+    pub bus: u64,
+    /// The worst period, and the voltage that it may reach then.
+    pub period: u32,
+    pub voltage_pu: f64,
+    pub limit_pu: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,6 +112,7 @@ impl Findings {
             security: Studied::default(),
             binding: Vec::new(),
             shortages: Vec::new(),
+            voltage_shortages: Vec::new(),
             unheeded: Vec::new(),
         }
     }
@@ -158,12 +173,21 @@ pub fn alarms(header: &Header, findings: Option<&Findings>) -> Vec<String> {
         } = worst;
         let after = worst.contingency.as_ref().map(|it| format!(" after {it}"));
         let time = time_of(worst.period).map(|it| format!(" at {it}"));
-        let others = Vec::from_iter(others.iter().map(|it| format!("branch {}", it.branch)));
-        let others = (!others.is_empty())
-            .then(|| format!(". It lacks it on {} too", grid::some_of(&others)));
+        let others = also_short(others.iter().map(|it| format!("branch {}", it.branch)));
         found.push(format!(
             "lacks room for the areas' stated errors: branch {branch} may carry {loading_mva:.2} of its {rating_mva:.2} MVA{}",
             String::from_iter([after, time, others].into_iter().flatten())
+        ));
+    }
+    if let Some([worst, others @ ..]) = findings.map(|it| &it.voltage_shortages[..]) {
+        let time = time_of(worst.period).map(|it| format!(" at {it}"));
+        let others = others.iter().map(|it| format!("bus {}", it.bus));
+        found.push(format!(
+            "lacks room for the areas' stated errors: bus {} may reach {:.4} pu, past its limit of {:.4}{}",
+            worst.bus,
+            worst.voltage_pu,
+            worst.limit_pu,
+            String::from_iter([time, also_short(others)].into_iter().flatten())
         ));
     }
     found.extend(findings.iter().flat_map(|it| it.unheeded.clone()));
@@ -171,6 +195,11 @@ pub fn alarms(header: &Header, findings: Option<&Findings>) -> Vec<String> {
         found.push("is unproven: another schedule may break the limits less, or not at all".into());
     }
     found
+}
+
+fn also_short(others: impl Iterator<Item = String>) -> Option<String> {
+    let others = Vec::from_iter(others);
+    (!others.is_empty()).then(|| format!(". It lacks it on {} too", grid::some_of(&others)))
 }
 
 /// All that a schedule with no findings says. Its MW take in any Mvar.

@@ -30,7 +30,7 @@ pub struct Loading {
     pub period: u32,
     /// Its place among the names.
     pub contingency: u32,
-    /// 0 if there is no power flow, and then so are the two figures.
+    /// 0 if no power flow was found, and then so are the two figures.
     pub branch: u32,
     pub loading_mva: f32,
     pub rating_mva: f32,
@@ -51,6 +51,7 @@ pub struct Verdict {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Trouble {
+    /// None was found, which doesn't prove that none exists.
     NoPowerFlow,
     Loading {
         branch: u32,
@@ -58,10 +59,7 @@ pub enum Trouble {
         rating_mva: f64,
     },
     /// The generator that its share of the imbalance would take furthest past a limit.
-    Reserve {
-        generator: u32,
-        excess_mw: f64,
-    },
+    Reserve { generator: u32, excess_mw: f64 },
     /// The time ran out, so it counts as not secured.
     Unchecked,
 }
@@ -71,7 +69,7 @@ impl fmt::Display for Trouble {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Unchecked => write!(f, "could not be checked in time"),
-            Self::NoPowerFlow => write!(f, "leaves no power flow"),
+            Self::NoPowerFlow => write!(f, "leaves no power flow that could be found"),
             Self::Loading {
                 branch,
                 loading_mva,

@@ -129,7 +129,7 @@ impl Margins {
 }
 
 /// Where `own` breaks a limit, before or after a contingency, that `bare` keeps or breaks by clearly less.
-fn harmed_periods(own: &Outcome, bare: &Outcome) -> BTreeSet<usize> {
+pub(super) fn harmed_periods(own: &Outcome, bare: &Outcome) -> BTreeSet<usize> {
     if own.ending == Ending::Failed {
         return (0..bare.periods.len()).collect();
     }
@@ -165,12 +165,14 @@ fn harmed_periods(own: &Outcome, bare: &Outcome) -> BTreeSet<usize> {
 }
 
 /// Takes two schedules' excesses, by period and limit.
-fn worse<K: Ord>([own, bare]: [BTreeMap<(u32, K), f64>; 2]) -> impl Iterator<Item = usize> {
+pub(super) fn worse<K: Ord>(
+    [own, bare]: [BTreeMap<(u32, K), f64>; 2],
+) -> impl Iterator<Item = usize> {
     own.into_iter()
         .filter(move |(key, size)| bare.get(key).is_none_or(|it| is_clearly_more(*size, *it)))
         .map(|((period, _), _)| period as usize)
 }
 
-fn is_clearly_more(own: f64, other: f64) -> bool {
+pub(super) fn is_clearly_more(own: f64, other: f64) -> bool {
     own > (1.0 + CLEAR_SHARE) * other
 }

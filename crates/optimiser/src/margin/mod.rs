@@ -1,17 +1,19 @@
 //! The room that each branch keeps for areas that miss their setpoints by what their terms allow.
 //!
 //! A margin has an overload's ordinary penalty, but entering it is no violation, and it [gives way](give_way) to real limits.
-//! Where it is entered or given up, the schedule names a [shortage].
+//! Where it is entered or given up, the schedule names a [shortage]. Each [voltage] keeps room too.
 
 mod give_way;
 mod plans;
 mod shortage;
 mod sums;
+mod voltage;
 
 pub use give_way::where_harmless;
 pub use plans::{price_plans, true_cost};
-pub use shortage::shortages;
+pub use shortage::{shortages, worst_by_branch};
 pub use sums::margins;
+pub use voltage::Voltages;
 
 use std::sync::Arc;
 
@@ -21,7 +23,7 @@ use crate::outage::{Pair, apply};
 use crate::transmission::Branch;
 use crate::{GridState, Transmission};
 
-/// No margin takes more than this share of a rating, since a limit needs an inside.
+/// No margin takes more than this share of a rating or a range, since a limit needs an inside.
 const MOST_SHARE: f64 = 0.9;
 /// On a large grid, a trip is taken to multiply a branch's margin by this at most, until it has a guard.
 const MOST_RISE: f64 = 3.0;
@@ -91,12 +93,33 @@ pub struct Margins {
     needed: Arc<[Margin]>,
     /// The same, less those that have given way.
     kept: Arc<[Margin]>,
+    voltages: voltage::Room,
+    /// By area, if it is settled: what a MWh left in store is worth. Plans that enter a voltage's margin can't tell.
+    pub worths: Arc<[f64]>,
 }
 
 impl Margins {
     /// Whether the solve keeps any.
     pub fn exist(&self) -> bool {
-        !self.kept.is_empty()
+        !self.kept.is_empty() || !self.voltages.is_empty()
+    }
+
+    pub fn with_voltages(&self, room: Option<&voltage::Room>, worths: &Arc<[f64]>) -> Self {
+        Self {
+            voltages: room.cloned().unwrap_or_default(),
+            worths: worths.clone(),
+            ..self.clone()
+        }
+    }
+
+    /// What the solve keeps under this bus's voltage and over it, within this range.
+    pub fn of_voltage(&self, bus: usize, [low, high]: [f64; 2]) -> [f64; 2] {
+        let room = self.voltages.get(bus).copied().unwrap_or_default();
+        let most = MOST_SHARE * (high - low).max(0.0);
+        match room[0] + room[1] {
+            sum if sum > most => room.map(|it| it * most / sum),
+            _ => room,
+        }
     }
 
     pub fn kept(&self, place: usize) -> Margin {
@@ -110,7 +133,7 @@ impl Margins {
     pub fn given_up(&self) -> Self {
         Self {
             needed: self.needed.clone(),
-            kept: Arc::default(),
+            ..Self::default()
         }
     }
 

@@ -7,7 +7,7 @@ use summary::Shortage;
 use crate::day::{Candidate, Day};
 use crate::secure::{SECURE, rating};
 
-/// Each branch's worst, from the worst. One that is overloaded even at the setpoints has an alarm of its own.
+/// In every period. One that is overloaded even at the setpoints has an alarm of its own.
 pub fn shortages(day: &Day, schedule: &Candidate) -> Vec<Shortage> {
     if !schedule.is_balanced {
         return Vec::new();
@@ -48,7 +48,11 @@ pub fn shortages(day: &Day, schedule: &Candidate) -> Vec<Shortage> {
         }
         found
     });
-    let mut all = found.concat();
+    found.concat()
+}
+
+/// Each branch's worst, from the worst.
+pub fn worst_by_branch(mut all: Vec<Shortage>) -> Vec<Shortage> {
     all.sort_by(|a, b| a.branch.cmp(&b.branch).then(worse_first(a, b)));
     all.dedup_by_key(|it| it.branch);
     all.sort_by(worse_first);

@@ -18,7 +18,7 @@ use crate::transmission::Conditions;
 use crate::{Area, GridState, Offer, Outlook, Rules, Transmission};
 
 /// Shares are those of the idle grid. This multiple allows for losses and a loaded one.
-const ALLOWANCE: f64 = 1.1;
+pub(super) const ALLOWANCE: f64 = 1.1;
 const DEVIATIONS: f64 = 3.0;
 /// So many buses' shares are held at once, and a thread adds them to so many branches.
 const BUSES_AT_ONCE: usize = 64;
@@ -76,6 +76,7 @@ pub fn margins(
             Margins {
                 kept: Clone::clone(&needed),
                 needed,
+                ..Margins::default()
             }
         }));
     }
@@ -116,13 +117,7 @@ fn by_bus(areas: &[Area], periods: std::ops::Range<usize>) -> BTreeMap<usize, Ve
     let mut all = BTreeMap::new();
     for area in areas {
         for (index, period) in periods.clone().enumerate() {
-            let (tolerance, miss) = match area.offer {
-                Offer::Flexible { set, .. } => (
-                    set.shape.tolerances_mva[period],
-                    *set.shape.misses.get(period).unwrap_or(&area.miss),
-                ),
-                Offer::Fixed(_) => (0.0, area.miss),
-            };
+            let (tolerance, miss) = area.may_miss(period);
             if tolerance > 0.0 || miss != Miss::default() {
                 let none = || vec![Sums::NONE; periods.len().div_ceil(LANES)];
                 let sums = all.entry(area.bus.0).or_insert_with(none);
@@ -131,6 +126,19 @@ fn by_bus(areas: &[Area], periods: std::ops::Range<usize>) -> BTreeMap<usize, Ve
         }
     }
     all
+}
+
+impl Area<'_> {
+    /// Its tolerance in MVA, and what its stated errors add.
+    pub(super) fn may_miss(&self, period: usize) -> (f64, Miss) {
+        match self.offer {
+            Offer::Flexible { set, .. } => (
+                set.shape.tolerances_mva[period],
+                *set.shape.misses.get(period).unwrap_or(&self.miss),
+            ),
+            Offer::Fixed(_) => (0.0, self.miss),
+        }
+    }
 }
 
 impl Share {

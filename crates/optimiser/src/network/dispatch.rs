@@ -34,7 +34,7 @@ pub struct Dispatch {
     generation_cost: f64,
     pub insecurity: f64,
     pub penalty: f64,
-    /// What is charged only for entering margins: branches', in the penalty or else the rest, and guards', in the insecurity.
+    /// What is charged only for entering margins: branches' and voltages', in the penalty or else the rest, and guards', in the insecurity.
     pub for_margins: [f64; 2],
     /// With these exchanges, no hour costs less if losses are linear, and they earn no more than this.
     pub lower_bound: f64,

@@ -33,10 +33,12 @@ impl Model<'_> {
         let nodes = |first: usize| {
             let bus = |lane: usize| buses.get(first + lane);
             let range = [0, 1].map(|end| by_lane(|lane| ranges[first + lane][end]));
+            let room = |bus: usize| outlook.margins.of_voltage(bus, ranges[bus]);
+            let room = [0, 1].map(|end| by_lane(|lane| room(first + lane)[end]));
             let is_real = |lane| bus(lane).is_some_and(|bus| bus.kind != BusKind::Isolated);
             let price = by_lane(|lane| f64::from(is_real(lane)) * FIRST_PRICE * self.dearest_mwh);
             let unloaded = pairs_by_lane(|lane| self.grid.unloaded[first + lane]);
-            let mut nodes = Nodes::new(unloaded, range, price, self.penalties, barrier);
+            let mut nodes = Nodes::new(unloaded, (range, room), price, self.penalties, barrier);
             let live = |lane: usize| islands[first + lane].and(bus(lane));
             nodes.load =
                 pairs_by_lane(|lane| live(lane).map_or(Complex::ZERO, |_| loads[first + lane]));

@@ -129,17 +129,8 @@ impl<'a> Model<'a> {
 
     /// For each bus, the voltages that it and its areas can take.
     fn voltage_ranges(&self, outlook: &Outlook) -> Vec<[f64; 2]> {
-        let buses = self.grid.buses.iter();
-        let mut ranges: Vec<_> = buses.map(|bus| [bus.v_min, bus.v_max]).collect();
-        for site in self
-            .sites
-            .iter()
-            .filter(|it| !outlook.unsupplied.contains(&Bus(it.bus)))
-        {
-            let [low, high] = ranges[site.bus];
-            ranges[site.bus] = [low.max(site.supply_pu[0]), high.min(site.supply_pu[1])];
-        }
-        ranges
+        let supplies = self.sites.iter().map(|it| (Bus(it.bus), it.supply_pu));
+        self.grid.voltage_ranges(outlook, supplies)
     }
 
     /// What no product may be left under after this step. A limit that cuts one step short would otherwise

@@ -27,7 +27,9 @@ pub struct Nodes {
     /// The cost of any imbalance in P and in Q. Their multipliers are the buses' prices.
     pub balance: [Soft; 2],
     range: [F64s; 2],
-    /// Below the range, and above it.
+    /// The margins inside its two ends.
+    room: [F64s; 2],
+    /// Below what those leave of the range, and above it.
     pub limits: [Soft; 2],
 }
 
@@ -35,15 +37,16 @@ impl Nodes {
     /// With no load or shunt.
     pub fn new(
         log_voltage: C64s,
-        range: [F64s; 2],
+        (range, room): ([F64s; 2], [F64s; 2]),
         price: F64s,
         penalties: Penalties,
         barrier: f64,
     ) -> Self {
         let most = penalties.unserved_per_mw;
         let voltage = F64s(log_voltage.re.0.map(f64::exp));
-        let limit = |end: F64s, sign: f64| {
-            let value = by_lane(|lane| sign * (end.0[lane] - voltage.0[lane]) * PER_PU);
+        let limit = |end: usize, sign: f64| {
+            let excess = |lane: usize| sign * (range[end].0[lane] - voltage.0[lane]);
+            let value = by_lane(|lane| (excess(lane) + room[end].0[lane]) * PER_PU);
             Soft::new(
                 value,
                 0.05 * PER_PU,
@@ -63,7 +66,8 @@ impl Nodes {
             is_anchor: [false; LANES],
             balance: [price, F64s::ZERO].map(balance),
             range,
-            limits: [limit(range[0], 1.0), limit(range[1], -1.0)],
+            room,
+            limits: [limit(0, 1.0), limit(1, -1.0)],
         }
     }
 
@@ -85,6 +89,43 @@ impl Nodes {
         ]
     }
 
+    /// The same, past its margins.
+    #[inline(always)]
+    fn entries<S: Simd>(&self, simd: S) -> [F64<S>; 2] {
+        let [below, above] = self.excesses(simd);
+        [
+            below + self.room[0].load(simd),
+            above + self.room[1].load(simd),
+        ]
+    }
+
+    /// How much higher its limits' values are than they would be with no margins.
+    #[inline(always)]
+    fn margins<S: Simd>(&self, simd: S) -> [F64<S>; 2] {
+        let (with, without) = (self.entries(simd), self.excesses(simd));
+        [
+            steepened(with[0]) - steepened(without[0]),
+            steepened(with[1]) - steepened(without[1]),
+        ]
+    }
+
+    /// The part of its limits' excess that is within margins.
+    #[inline(always)]
+    pub fn entered<S: Simd>(&self, simd: S) -> f64 {
+        let mut sum = zero(simd);
+        for (limit, margin) in self.limits.iter().zip(self.margins(simd)) {
+            sum += limit.excess(simd).min(margin).max(0.0);
+        }
+        sum.reduce_sum()
+    }
+
+    /// Its margins, at its limits' multipliers.
+    #[inline(always)]
+    pub fn rent<S: Simd>(&self, simd: S) -> f64 {
+        let [below, above] = self.margins(simd);
+        (below * self.limits[0].dual(simd) + above * self.limits[1].dual(simd)).reduce_sum()
+    }
+
     /// Evaluates the limits and the balances, given what is drawn besides the load and the shunt.
     #[inline(always)]
     pub fn measure<S: Simd>(&mut self, simd: S, drawn: C64<S>) {
@@ -92,9 +133,8 @@ impl Nodes {
         let drawn = drawn + self.load.load(simd) + self.shunt.load(simd) * (voltage * voltage);
         self.balance[0].value.store(drawn.re);
         self.balance[1].value.store(drawn.im);
-        for (excess, limit) in self.excesses(simd).into_iter().zip(&mut self.limits) {
-            let steepening = excess.max(0.0) * excess * (0.5 / STEEPENING_PU);
-            limit.value.store((excess + steepening) * PER_PU);
+        for (excess, limit) in self.entries(simd).into_iter().zip(&mut self.limits) {
+            limit.value.store(steepened(excess));
         }
     }
 
@@ -177,7 +217,7 @@ impl Nodes {
 
     #[inline(always)]
     fn slopes<S: Simd>(&self, simd: S) -> [F64<S>; 2] {
-        let [below, above] = self.excesses(simd);
+        let [below, above] = self.entries(simd);
         [
             -below.max(0.0).mul_add(PER_PU / STEEPENING_PU, PER_PU),
             above.max(0.0).mul_add(PER_PU / STEEPENING_PU, PER_PU),
@@ -188,4 +228,10 @@ impl Nodes {
 #[inline(always)]
 fn part<S: Simd>(simd: S, vectors: &[Vector; LANES], index: usize) -> F64<S> {
     by_lane(|lane| vectors[lane][index]).load(simd)
+}
+
+/// A limit's value at this excess.
+#[inline(always)]
+fn steepened<S: Simd>(excess: F64<S>) -> F64<S> {
+    (excess + excess.max(0.0) * excess * (0.5 / STEEPENING_PU)) * PER_PU
 }

@@ -123,8 +123,13 @@ impl GridIterate<'_> {
             .guards
             .iter()
             .map(|it| dispatch!(simd => it.entered(simd)));
+        let nodes = self
+            .nodes
+            .iter()
+            .map(|it| dispatch!(simd => it.entered(simd)));
         [
-            flows.sum::<f64>() * penalties.overload_per_mva,
+            flows.sum::<f64>() * penalties.overload_per_mva
+                + nodes.sum::<f64>() * (penalties.voltage_per_pu / PER_PU),
             guards.sum::<f64>() * penalties.insecure_per_mva,
         ]
     }
@@ -136,7 +141,8 @@ impl GridIterate<'_> {
             .guards
             .iter()
             .map(|it| dispatch!(simd => it.rent(simd)));
-        flows.chain(guards).sum()
+        let nodes = self.nodes.iter().map(|it| dispatch!(simd => it.rent(simd)));
+        flows.chain(guards).chain(nodes).sum()
     }
 
     /// The multiplier of each limit on a transfer.

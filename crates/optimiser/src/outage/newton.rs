@@ -39,8 +39,8 @@ pub fn solve_by_currents(point: &Point, trial: &Trial) -> Option<(Vec<Complex>, 
 }
 
 /// The same by lowering the tripped branches' admittance in stages, which follows angles however far they swing.
+/// They must cut no bus off.
 pub fn solve_gradually(point: &Point, trial: &Trial) -> Option<(Vec<Complex>, f64)> {
-    (trial.outage.lost.is_empty() && !trial.outage.branches.is_empty()).then_some(())?;
     let mut last = (vec![Complex::ZERO; point.voltages.len()], 0.0);
     let (mut left, mut fade) = (1.0, 0.5);
     for _ in 0..MOST_STAGES {
@@ -170,21 +170,29 @@ fn equations(point: &Point, trial: &Trial, left: f64) -> Equations {
 }
 
 /// A load is fed by a strong line, and by a chain of four with condensers between them, each of which carries 200 MW at most.
+/// Spurs make the grid a large one.
 #[test]
 fn a_gradual_trip_follows_a_wide_swing_and_stops_at_a_collapse() {
     use crate::{Contingency, Haste, Outlook, Transmission, optimise};
 
-    for (mw, degrees) in [(100.0, Some(120.0)), (141.42, Some(180.0)), (210.0, None)] {
+    let cases = [(100.0, Some(120.0)), (141.42, Some(180.0)), (210.0, None)];
+    for (spurs, (mw, degrees)) in [0, 495]
+        .into_iter()
+        .flat_map(|it| cases.map(|case| (it, case)))
+    {
+        let far = |row: &dyn Fn(u32) -> String| String::from_iter((6..6 + spurs).map(row));
         let each = |row: &dyn Fn(u32) -> String| String::from_iter((2..6).map(row));
         let case = format!(
             "mpc.baseMVA = 100;
-            mpc.bus = [1 3 0 0 0 0 1 1 0 400 1 1 1; {}];
+            mpc.bus = [1 3 0 0 0 0 1 1 0 400 1 1 1; {} {}];
             mpc.gen = [1 0 0 900 -900 1 100 1 900 0; {}];
-            mpc.branch = [1 5 0 0.05 0 0 0 0 0 0 1; {}];
+            mpc.branch = [1 5 0 0.05 0 0 0 0 0 0 1; {} {}];
             mpc.gencost = [2 0 0 2 20 0; {}];",
             each(&|it| format!("{it} 2 {} 0 0 0 1 1 0 400 1 1 1;", mw * f64::from(it == 5))),
+            far(&|it| format!("{it} 1 0 0 0 0 1 1 0 400 1 1.1 0.9;")),
             each(&|it| format!("{it} 0 0 900 -900 1 100 1 0 0;")),
             each(&|it| format!("{} {it} 0 0.5 0 0 0 0 0 0 1;", it - 1)),
+            far(&|it| format!("1 {it} 0 0.05 0 0 0 0 0 0 1;")),
             each(&|_| "2 0 0 2 20 0;".into()),
         );
         let case = grid::matpower::Case::parse("case", case.as_bytes()).unwrap();
@@ -213,6 +221,12 @@ fn a_gradual_trip_follows_a_wide_swing_and_stops_at_a_collapse() {
                 .sum::<f64>()
                 .round()
         };
-        assert_eq!(solve_gradually(&point, &point.trial(0)).map(angle), degrees);
+        let (mut sweep, trial) = (super::Sweep::thorough(&point), point.trial(0));
+        for _ in 0..16 {
+            assert_eq!(sweep.gradually(&trial).map(angle), degrees);
+        }
+        // Only a large grid's budget runs out.
+        let more = sweep.gradually(&trial).map(angle);
+        assert_eq!(more, degrees.filter(|_| spurs == 0));
     }
 }

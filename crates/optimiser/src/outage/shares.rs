@@ -1,4 +1,4 @@
-//! How a small change in what a bus draws spreads over the intact grid's branches.
+//! How a small change in what a bus draws spreads over the intact grid's branches and voltages.
 
 use grid::Complex;
 
@@ -6,6 +6,20 @@ use super::jacobian::Factor;
 use super::{Pair, Point, apply};
 
 impl Point<'_> {
+    /// Gives each bus's fall in per unit if these buses draw so much more.
+    pub fn voltage_falls(&self) -> impl Fn(&mut dyn Iterator<Item = (usize, Complex)>) -> Vec<f64> {
+        let factor = Factor::new(self.grid, &self.equations, &self.powers);
+        let sizes = Vec::from_iter(self.voltages.iter().map(|it| it.norm()));
+        move |drawn| {
+            let mut x = vec![Complex::ZERO; sizes.len()];
+            for (bus, power) in drawn {
+                x[bus] = Complex::new(power.re, power.im * f64::from(!self.equations.is_held[bus]));
+            }
+            factor.solve(self.grid, &mut x);
+            Vec::from_iter(x.iter().zip(&sizes).map(|(x, size)| x.im * size))
+        }
+    }
+
     /// Gives for a bus what one more MW, and one more Mvar, adds to each end of each branch.
     pub fn shares(&self) -> impl Fn(usize) -> Vec<[Pair; 2]> + Sync {
         let (grid, equations) = (self.grid, &self.equations);

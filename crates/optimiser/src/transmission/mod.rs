@@ -197,6 +197,20 @@ impl Transmission {
         self.buses.len() >= LARGE
     }
 
+    /// For each bus, the voltages that it and these supplies can take.
+    pub(crate) fn voltage_ranges(
+        &self,
+        outlook: &Outlook,
+        supplies: impl Iterator<Item = (Bus, [f64; 2])>,
+    ) -> Vec<[f64; 2]> {
+        let mut ranges = Vec::from_iter(self.buses.iter().map(|bus| [bus.v_min, bus.v_max]));
+        for (bus, [least, most]) in supplies.filter(|it| !outlook.unsupplied.contains(&it.0)) {
+            let [low, high] = ranges[bus.0];
+            ranges[bus.0] = [low.max(least), high.min(most)];
+        }
+        ranges
+    }
+
     /// The row of the generator whose capability curve this bus stands for.
     pub(crate) fn curve_at(&self, bus: usize) -> usize {
         let row = self.supplies.iter().find_map(|supply| match supply.owner {

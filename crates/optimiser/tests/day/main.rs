@@ -21,6 +21,7 @@ mod sets;
 mod spoilers;
 mod stress;
 mod surplus;
+mod voltages;
 
 use flexgate_optimiser::Ending;
 

@@ -140,3 +140,20 @@ fn the_bound_is_that_of_the_cheapest_schedule_with_room() {
         "{costs:?}"
     );
 }
+
+/// The line must carry ten elevenths of the miss, since the large plant beyond it can give no more.
+#[test]
+#[should_panic = "room-counts-on-full-plant"]
+fn a_plant_with_no_headroom_takes_up_no_miss() {
+    let mut fleet = behind_a_line(1, LESS_SUN);
+    let (mut bus, mut line) = (fleet.case.buses[1].clone(), fleet.case.branches[0].clone());
+    (bus.id, bus.load) = (9, 1000.0.into());
+    (line.from, line.to, line.rate_mva) = (1, 2, 0.0);
+    fleet.case.buses.push(bus);
+    fleet.case.branches.push(line);
+    fleet.case.generators[1].p_max = 50.0;
+    fleet.case.generators.push(plant(2, 1000.0, 5.0));
+    fleet.rules.responses.clear();
+    let mva = loading_mva(&fleet) + 10.0 * 10.0 / 11.0;
+    assert!(mva <= 80.0, "room-counts-on-full-plant: {mva} MVA");
+}

@@ -57,6 +57,7 @@ pub fn amended(
     let findings = Findings {
         binding: found.binding.clone(),
         shortages: found.shortages.clone(),
+        voltage_shortages: found.voltage_shortages.clone(),
         unheeded: found.unheeded.clone(),
         stored_energy_spent: found.stored_energy_spent,
         security: security.studied(),

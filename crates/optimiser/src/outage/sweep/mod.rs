@@ -31,6 +31,8 @@ const STRAYED: f32 = 4.0;
 const NEAR_COLLAPSE: f64 = 0.7;
 /// A bus with no load also balances at no voltage, as if shorted. An answer under this share may be that one.
 const SHORTED: f64 = 0.3;
+/// A gradual trip takes a dozen power flows. In each period, a large grid tries as many as have this many buses in all, or one.
+const GRADUAL_BUSES: usize = 8000;
 
 type Single = num_complex::Complex<f32>;
 
@@ -103,6 +105,8 @@ pub struct Sweep<'a> {
     /// Whether it has no power flow, or is near that.
     pub is_hard: [bool; TRIALS],
     is_thorough: bool,
+    /// How many more trips it may try in stages.
+    gradual_tries: usize,
 }
 
 impl<'a> Sweep<'a> {
@@ -149,13 +153,18 @@ impl<'a> Sweep<'a> {
             is_solved: [false; TRIALS],
             is_hard: [false; TRIALS],
             is_thorough: false,
+            gradual_tries: 0,
         }
     }
 
-    /// For what is published. It tries by currents and in stages too, before it says that there is no power flow.
+    /// For what is published. It tries by currents and in stages too, before it says that it found no power flow.
     pub fn thorough(point: &'a Point<'a>) -> Self {
         Self {
             is_thorough: true,
+            gradual_tries: match point.grid.is_large() {
+                true => (GRADUAL_BUSES / point.grid.buses.len()).max(1),
+                false => usize::MAX,
+            },
             ..Self::new(point)
         }
     }
@@ -179,7 +188,7 @@ impl<'a> Sweep<'a> {
     }
 
     /// From where the chord steps ended if they were getting near, and otherwise, or failing that, from the start.
-    fn by_newton(&self, lane: usize, trial: &Trial) -> Option<(Vec<Complex>, f64)> {
+    fn by_newton(&mut self, lane: usize, trial: &Trial) -> Option<(Vec<Complex>, f64)> {
         let from_there = self.progress[lane].has_neared().then(|| {
             newton::solve(
                 self.point,
@@ -194,13 +203,15 @@ impl<'a> Sweep<'a> {
             .as_ref()
             .map_or(self.is_thorough, |it| falls_under(&it.0, SHORTED))
         {
-            true => newton::solve_by_currents(self.point, trial).or_else(|| {
-                // On a large grid, the trips that truly leave none would take longer than the solve.
-                (self.is_thorough && !self.point.grid.is_large())
-                    .then(|| newton::solve_gradually(self.point, trial))?
-            }),
+            true => newton::solve_by_currents(self.point, trial).or_else(|| self.gradually(trial)),
             false => found,
         }
+    }
+
+    pub(super) fn gradually(&mut self, trial: &Trial) -> Option<(Vec<Complex>, f64)> {
+        (trial.outage.lost.is_empty() && !trial.outage.branches.is_empty()).then_some(())?;
+        self.gradual_tries = self.gradual_tries.checked_sub(1)?;
+        newton::solve_gradually(self.point, trial)
     }
 
     /// Solves those that chord steps can, which are well short of collapse.

@@ -1,0 +1,11 @@
+# stated-error-passes-voltage-limit
+
+State: fixed. Rank 1.
+
+- **Found by:** a model developer, by reading what [the room for errors](../room-for-errors.md) left out.
+- **How it showed:** An area at the end of a long line was scheduled so that its bus stood at its limit of 0.95 pu. Its stated errors allowed 6 MW and 3 Mvar more, which take the bus under 0.94 pu. No alarm said so. An area's supply range was passed in the same way.
+- **Cause:** Only branches kept room for the areas' misses.
+- **Fix:** Each schedule's voltages are checked against the misses, and the day is solved again with room if a bus lacks it. Room that isn't kept raises the alarm "lacks room".
+- **Cost:** That entry has the figures.
+- **Left:** A generator is taken to hold its bus's voltage even at a limit of Q. An area that has a tolerance and states no errors gets no room in voltages.
+- **Test:** `crates/optimiser/tests/day/voltages.rs`, against a power flow of its own. Its solve in haste gives the schedule of before, and shows the voltage past its limit.
