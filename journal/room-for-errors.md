@@ -45,6 +45,25 @@ is a third wider than its P alone. A tighter bound in the proof, or a limit that
 
 A day with a violation is solved with no margins too, and so is one with an unsecured contingency. That is now the rule for every fleet with errors, so from 500 buses it is skipped if the last cycle left the same contingencies unsecured.
 
+## Voltages
+
+Voltages had no room at first ([the bug](bugs/stated-error-passes-voltage-limit.md)). The idle grid can't give theirs, since on a line with little resistance a voltage answers to P only through the flow that is there already.
+So each schedule is checked at its own power flow, and the day is solved again only if a bus lacks room. A day that needs none, or a fleet that states no errors, keeps the very schedule that it had.
+Misses add up in full, loads' too. Beyond 32 buses with areas, they miss in 32 groups, which bounds the check to 65 solves of one factor in each period. Within a group, effects of opposite sign cancel.
+
+`flexgate generate --areas 40`, through `replay`, one run each on four busy cores:
+
+| every bus's limits | buses that lacked room | cost before | with room | seconds |
+| --- | --- | --- | --- | --- |
+| 0.95 to 1.06, as generated | 0 | 1,774,163 | the same | 0.7, of which the check is 0.002 |
+| 1.03 to 1.06 | 2, by up to 0.005 pu | 1,774,163 | 1,774,201 | 1.5 |
+| 1.01 to 1.04 | 4, by up to 0.005 pu | 1,775,297 | 1,775,358 | 1.5 |
+
+So the room costs next to nothing there, and doubles the solve where it binds. No large grid was measured.
+
+Two things went wrong first, and both because the plans couldn't keep the room. Their prices were then penalties, so stored energy was valued at the dearest price, and the schedule hoarded it and seemed up to 1.9% cheaper. Later solves now keep the first one's worth.
+The plans also seemed cheaper than the schedule, which hid all savings. They now cost at least what they did in the first solve.
+
 ## Not covered
 
-Voltages, angles and generators' reserves get no room. Neither `check` nor the verifier proves a summary's `miss` again, though its digest covers it. Shares are those of the idle grid, plus a tenth.
+Margins count on [generators that have no headroom](bugs/room-counts-on-full-plant.md). Voltages get no room after a contingency, nor for a generator that runs out of Q. Angles and generators' reserves get none. Neither `check` nor the verifier proves a summary's `miss` again, though its digest covers it. Shares are those of the idle grid, plus a tenth.

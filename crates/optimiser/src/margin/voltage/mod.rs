@@ -79,7 +79,7 @@ impl Voltages<'_> {
                 barred.extend(harmed);
                 continue;
             }
-            let next = self.judge(next);
+            let next = self.judge(with_plans_of(next, &best.outcome));
             if !is_clearly_more(best.lack_pu, next.lack_pu) {
                 break;
             }
@@ -140,6 +140,15 @@ impl Voltages<'_> {
             lack_pu,
         }
     }
+}
+
+/// Plans that can't keep a voltage's room may enter branches' margins for it, at no charge. That makes them no cheaper.
+fn with_plans_of(mut own: Outcome, earlier: &Outcome) -> Outcome {
+    if earlier.costs.cost_on_plan > earlier.costs.cost {
+        own.costs.cost_on_plan = own.costs.cost_on_plan.max(earlier.costs.cost_on_plan);
+    }
+    own.unpriced_plans = own.unpriced_plans.or(earlier.unpriced_plans);
+    own
 }
 
 /// Room that was kept stays, so that solves don't take turns.
