@@ -67,6 +67,7 @@ The [docs](../README.md) describe the present.
 | | [waiting](waiting.md) | Asking for tables before they are read |
 | | [stretches](stretches.md) | How an easy day is walked, and what else was tried for a storm's time |
 | Areas | [area](area.md) | The area process |
+| | [area-crates](area-crates.md) | Five crates in place of one, and the types' old and new names |
 | | [cheapest-outputs](cheapest-outputs.md) | Outputs at least cost, and why later periods come after the result |
 | | [station](station.md) | The station as a state machine |
 | | [station-rules](station-rules.md) | Four rules for its outputs |
@@ -120,6 +121,8 @@ The [docs](../README.md) describe the present.
 | | [stopgap](stopgap.md) | A schedule that contingencies can't make late |
 | | [late-changes](late-changes.md) | Changes that come faster than solves |
 | Testing | [drill](drill.md) | How a drill causes faults and plays the control system |
+| | [ports-to-documents](ports-to-documents.md) | The independent check of the tests that were ported to documents |
+| | [ci](ci.md) | Running the checks side by side |
 | | [fault-tests](fault-tests.md) | What the drills found |
 | | [simulation](simulation.md) | The seeded simulation |
 | | [audit](audit.md) | An independent audit of the promises |

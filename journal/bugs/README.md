@@ -13,6 +13,8 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | --- | --- | --- |
 | [curves-refuse-calm-night](curves-refuse-calm-night.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
+| [late-forecast-adds-no-rows](late-forecast-adds-no-rows.md) | 2 | open |
+| [set-clock-ages-fresh-input](set-clock-ages-fresh-input.md) | 2 | open |
 | [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
@@ -35,6 +37,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [archive-in-state-is-pruned](archive-in-state-is-pruned.md) | 1 | fixed |
 | [avoidable-overload](avoidable-overload.md) | 1 | fixed |
 | [backfill-skips-edge-periods](backfill-skips-edge-periods.md) | 1 | fixed |
+| [backlog-stalls-area](backlog-stalls-area.md) | 1 | fixed |
 | [backup-goes-back](backup-goes-back.md) | 1 | fixed |
 | [backup-keeps-damage](backup-keeps-damage.md) | 1 | fixed |
 | [backup-open-to-all](backup-open-to-all.md) | 1 | fixed |
@@ -115,6 +118,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [failed-read-never-retried](failed-read-never-retried.md) | 1 | fixed |
 | [failed-revoke-leaves-note](failed-revoke-leaves-note.md) | 1 | fixed |
 | [failed-sync-counts-as-saved](failed-sync-counts-as-saved.md) | 1 | fixed |
+| [fallen-forecast-gets-200](fallen-forecast-gets-200.md) | 1 | fixed |
 | [fan-in-starves-schedulers](fan-in-starves-schedulers.md) | 1 | fixed |
 | [fast-clock-outranks-newer-input](fast-clock-outranks-newer-input.md) | 1 | fixed |
 | [fast-clock-passes-without-outputs](fast-clock-passes-without-outputs.md) | 1 | fixed |
@@ -207,6 +211,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [markless-backup-undoes-outage](markless-backup-undoes-outage.md) | 1 | fixed |
 | [mask-rates-one-branch](mask-rates-one-branch.md) | 1 | fixed |
 | [mat-drops-bus-names](mat-drops-bus-names.md) | 1 | fixed |
+| [mean-hides-contradiction](mean-hides-contradiction.md) | 1 | fixed |
 | [mended-plant-fails-schedule](mended-plant-fails-schedule.md) | 1 | fixed |
 | [mended-store-still-damaged](mended-store-still-damaged.md) | 1 | fixed |
 | [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
@@ -352,6 +357,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restore-forgets-drained-battery](restore-forgets-drained-battery.md) | 1 | fixed |
 | [restore-forgets-earlier-tie](restore-forgets-earlier-tie.md) | 1 | fixed |
 | [restore-forgets-open-breaker](restore-forgets-open-breaker.md) | 1 | fixed |
+| [restore-invents-amendment](restore-invents-amendment.md) | 1 | fixed |
 | [restore-keeps-damaged-packs](restore-keeps-damaged-packs.md) | 1 | fixed |
 | [restore-revives-replaced-list](restore-revives-replaced-list.md) | 1 | fixed |
 | [restore-steps-lock-out-renewed](restore-steps-lock-out-renewed.md) | 1 | fixed |
@@ -437,6 +443,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [stopped-pair-conflicts](stopped-pair-conflicts.md) | 1 | fixed |
 | [stranded-replica-copies-outsider](stranded-replica-copies-outsider.md) | 1 | fixed |
 | [street-grid-refused](street-grid-refused.md) | 1 | fixed |
+| [subfolder-document-goes-unseen](subfolder-document-goes-unseen.md) | 1 | fixed |
 | [substation-not-seen](substation-not-seen.md) | 1 | fixed |
 | [successor-misses-point](successor-misses-point.md) | 1 | fixed |
 | [successor-undoes-fallback-correction](successor-undoes-fallback-correction.md) | 1 | fixed |
@@ -579,6 +586,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [early-buyer-rewrites-sellers-periods](early-buyer-rewrites-sellers-periods.md) | 2 | fixed |
 | [edited-limits-pass-old-summary](edited-limits-pass-old-summary.md) | 2 | fixed |
 | [emergency-ratings-lifted-unnoticed](emergency-ratings-lifted-unnoticed.md) | 2 | fixed |
+| [empty-copy-calls-valid-list-invalid](empty-copy-calls-valid-list-invalid.md) | 2 | fixed |
 | [empty-object-stops-archive-store](empty-object-stops-archive-store.md) | 2 | fixed |
 | [ended-alarm-idles-batteries](ended-alarm-idles-batteries.md) | 2 | fixed |
 | [enrol-replaces-held-reading](enrol-replaces-held-reading.md) | 2 | fixed |
@@ -917,6 +925,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [upgrade-forgets-switches](upgrade-forgets-switches.md) | 2 | fixed |
 | [upgrade-forgives-charger](upgrade-forgives-charger.md) | 2 | fixed |
 | [upgrade-freezes-half-read-period](upgrade-freezes-half-read-period.md) | 2 | fixed |
+| [upgrade-refuses-gateways-meter](upgrade-refuses-gateways-meter.md) | 2 | fixed |
 | [upgrade-step-3-blinds-first-release](upgrade-step-3-blinds-first-release.md) | 2 | fixed |
 | [upgraded-area-fails-own-audit](upgraded-area-fails-own-audit.md) | 2 | fixed |
 | [upgraded-area-refuses-own-files](upgraded-area-refuses-own-files.md) | 2 | fixed |

@@ -1,0 +1,15 @@
+# Running the checks side by side
+
+**The problem.** A run of `.ci/run` took 26 to 27 minutes on 32 cores. Its steps ran in turn. The 660 scripts ran 24 at a time, and mostly waited: they averaged 22 s each.
+
+**What changed.**
+
+- The lints, the installs and the build run together. Clippy has a build folder of its own, since cargo locks a folder.
+- The Rust tests, the scripts, the S3 tests and the other Python tests then run together.
+- There are two scripts for each core. Areas on one set of cores share a board of turns, so each worker has three cores that no other has as a set. `--maxschedchunk 1` keeps long scripts from queueing behind one worker.
+- `PROPTEST_RNG_SEED` is set in `.cargo/config.toml`, which seeds every property test in one place.
+- The `race` state is gone. Fifteen of its sixteen cases decide since their bugs were fixed. The last was [a limit](bugs/late-commit-publishes.md), and was deleted.
+
+**Not taken.** `cargo nextest` would run the test programs side by side, but the README's command is `cargo test`, and CI should run that. Building the crates that have no numerics unoptimised halved a build's CPU time, but made a replica use 2.3 times the CPU, and the seeded simulation lives on that code.
+
+**Figures.** On a machine that was also compiling, at a load of about 90, the scripts took 6 minutes but for one that timed out, and the Rust tests 17 minutes. The registry's model checks and the optimiser's days were a third of those.
