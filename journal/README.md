@@ -87,6 +87,7 @@ The [docs](../README.md) describe the present.
 | | [ties](ties.md) | Ties that switch while an area isn't listening |
 | Registry | [ledger](ledger.md) | The rules of the exchange |
 | | [log-8](log-8.md) | Revisions in the log, and what else changed with it |
+| | [overload](overload.md) | One budget, searches aside and hedged fetches, which wait in a patch |
 | | [roll](roll.md) | Which copy runs an area, and whether it is there |
 | | [log-6](log-6.md) | Changing the log without breaking older areas, and the index of history |
 | | [registry](registry.md) | Payloads beside the log, and bursts |

@@ -11,10 +11,16 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
+| [history-reads-stop-registry](history-reads-stop-registry.md) | 1 | open |
+| [room-counts-on-full-plant](room-counts-on-full-plant.md) | 1 | open |
+| [thin-replica-skips-cycle](thin-replica-skips-cycle.md) | 1 | open |
+| [unread-replies-kill-replicas](unread-replies-kill-replicas.md) | 1 | open |
 | [curves-refuse-calm-night](curves-refuse-calm-night.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
+| [large-submits-hold-up-others](large-submits-hold-up-others.md) | 2 | open |
 | [late-forecast-adds-no-rows](late-forecast-adds-no-rows.md) | 2 | open |
 | [set-clock-ages-fresh-input](set-clock-ages-fresh-input.md) | 2 | open |
+| [thin-replica-holds-areas](thin-replica-holds-areas.md) | 2 | open |
 | [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
@@ -419,6 +425,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [sound-replica-called-rolled-back](sound-replica-called-rolled-back.md) | 1 | fixed |
 | [sound-replica-joins-old-trial](sound-replica-joins-old-trial.md) | 1 | fixed |
 | [spare-column-brings-back-old-model](spare-column-brings-back-old-model.md) | 1 | fixed |
+| [spare-words-pass](spare-words-pass.md) | 1 | fixed |
 | [spur-capacitor-taken-at-half](spur-capacitor-taken-at-half.md) | 1 | fixed |
 | [spur-outage-no-schedule](spur-outage-no-schedule.md) | 1 | fixed |
 | [stale-clock-hides-lost-outputs](stale-clock-hides-lost-outputs.md) | 1 | fixed |
@@ -436,6 +443,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [standby-takes-cut-list](standby-takes-cut-list.md) | 1 | fixed |
 | [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
 | [stated-error-overloads-grid](stated-error-overloads-grid.md) | 1 | fixed |
+| [stated-error-passes-voltage-limit](stated-error-passes-voltage-limit.md) | 1 | fixed |
 | [step-back-undoes-meter-correction](step-back-undoes-meter-correction.md) | 1 | fixed |
 | [stolen-key-renews-itself](stolen-key-renews-itself.md) | 1 | fixed |
 | [stopped-chp-gives-reactive-power](stopped-chp-gives-reactive-power.md) | 1 | fixed |
