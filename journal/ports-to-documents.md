@@ -59,3 +59,18 @@ These aren't ports, and come from changes to the system.
 - `cluster/lasting-leap-never-goes-back` holds only once an administrator has confirmed the leap.
 - The upgrade tests confirm one outer bound of 0.1.0 only to within 5 kVA, since its own prover is gone.
 - The scripts that need 0.4.0 or earlier were not run. `deliveries/upgrade-drops-outages` holds when it is given 0.5.0 instead. `networks/upgraded-area-refuses-own-files` runs an area of 0.4.0 against this registry, which now denies it.
+
+## Later changes, checked by reading
+
+A model that wrote none of these compared each with what it replaced. It ran none of them.
+
+| change | verdict |
+| --- | --- |
+| The script `two-puts-both-accepted` became a Rust test | As strict about the race. It has the same two files and 1,500 rounds, and also demands that nothing in force is refused afterwards. It calls the inlet, so it would miss a race in the HTTP route above that |
+| A drill waits for its last readings before it reads the statement | As strict about the figures, since no check changed and the wait is bounded. A reading that is late by less than that bound no longer fails the drill |
+| `a_passed_period_keeps_a_battery_whose_next_row_is_bad` | As strict. Only the bare header's verdict changed, to the new rule, and that is asserted |
+| `a_state_that_is_known_to_be_old_...` | Stricter. It has both cases for each sign, and checks the outputs too |
+| `a_wrong_meter_row_is_refused_and_the_next_right_one_wins` | As strict about the three wrong rows. But its last good row moved from 11:50 to 11:57, after the row of 11:56 before it. So it no longer says what a later file with an earlier date does to the fallback |
+| `losses.rs` became `queues.rs` | Judged mostly by the tests' names. The old ones demanded a hold after an unread file was overwritten, which can't happen to numbered documents. The new ones demand that each queued file counts |
+
+The changed tests of `remembered.rs` and of ties were not compared line by line.
