@@ -24,6 +24,7 @@ The [docs](../README.md) describe the present.
 | | [documents](documents.md) | Numbered documents: the store, the ways in, plain names and the schedulers |
 | | [area-documents](area-documents.md) | An area's inputs as a function of its documents |
 | | [pair-documents](pair-documents.md) | Two copies on numbered documents |
+| | [documents-measured](documents-measured.md) | The 380-area drill against 0.5.0, and a live exchange of SimBench areas |
 | | [spare-columns](spare-columns.md) | Which spare columns are refused by name |
 | | [renumbering](renumbering.md) | Knowing a bus again, and stricter readers |
 | | [generator](generator.md) | What synthetic areas look like |
