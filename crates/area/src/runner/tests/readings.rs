@@ -150,6 +150,9 @@ fn a_wrong_meter_row_is_refused_and_the_next_right_one_wins() {
             (Some(-1.4), "".into())
         );
     }
+    // A higher revision's row with an earlier date corrects the past, and is no new fallback.
+    let earlier = metered("2072-06-01T11:55:00Z,1,0\n2027-06-01T11:50:00Z,-1.3,0");
+    assert_eq!(earlier.0, Some(-1.4));
     let both = metered("2072-06-01T11:55:00Z,1,0\n2027-06-01T11:57:00Z,-1.3,0");
     assert_eq!(both.0, Some(-1.3));
     // A stuck meter's row grows old like any other.
