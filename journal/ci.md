@@ -13,3 +13,5 @@
 **Not taken.** `cargo nextest` would run the test programs side by side, but the README's command is `cargo test`, and CI should run that. Building the crates that have no numerics unoptimised halved a build's CPU time, but made a replica use 2.3 times the CPU, and the seeded simulation lives on that code.
 
 **Figures.** On a machine that was also compiling, at a load of about 90, the scripts took 6 minutes but for one that timed out, and the Rust tests 17 minutes. The registry's model checks and the optimiser's days were a third of those.
+
+With little else running, and the dependencies already built, a whole run took 17 minutes. The build took 3.4, the scripts 6.3, and `cargo test` 13.5. So the run is not halved. `cargo test` runs its 114 programs one after another, and most cores are idle for the last six minutes.
