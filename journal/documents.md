@@ -68,5 +68,5 @@ It leaves out plain names, an administrator's deliveries, lists that depend on a
 
 ## Not done
 
-- A late forecast at a scheduler gets 409 even if it has a row that the higher one dropped, since the registry keeps one revision of each file. That row then comes from the forecast before ([late-forecast-adds-no-rows](bugs/late-forecast-adds-no-rows.md)).
+- A late forecast at a scheduler got 409 even if it had a row that the higher one dropped. It now adds its rows ([late-forecast-adds-no-rows](bugs/late-forecast-adds-no-rows.md)).
 - The cost of polling was not measured on a machine with hundreds of areas.

@@ -20,6 +20,8 @@ pub const MAX_INPUT_FILES: usize = 32;
 pub const BY_ADMIN: &str = "admin:";
 /// Three weeks of a file that comes every cycle.
 const FORMER_KEPT: usize = 2048;
+/// Above the periods of a cycle, each of which may have its row from another forecast.
+pub const MAX_LATE: usize = 128;
 
 /// One version of the whole set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,6 +44,15 @@ pub struct InputFile {
     pub dated: Timestamp,
     /// The first eight bytes of its earlier digests, oldest first. History leaves them out.
     pub former: Vec<u64>,
+    /// Lower revisions that came while it stood, lowest first. With the file's history, they are the
+    /// set from which a forecast's dropped rows come.
+    pub late: Vec<LateFile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LateFile {
+    pub revision: Revision,
+    pub digest: Digest,
 }
 
 /// Makes the version after `previous`. A majority holds each new file.
@@ -60,6 +71,8 @@ pub struct Delivered {
     /// `None` takes the next amendment of the one that stands.
     pub revision: Option<Revision>,
     pub dated: Timestamp,
+    /// Whether it joins [`InputFile::late`], and leaves the file standing.
+    pub is_late: bool,
 }
 
 /// The oldest inputs that the closed cycle's schedule may rest on.
@@ -74,9 +87,51 @@ fn prefix(digest: Digest) -> u64 {
     u64::from_be_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
 }
 
+impl InputFile {
+    /// Whether this revision can join the late ones. The highest are kept.
+    pub fn has_room_for_late(&self, revision: Revision) -> bool {
+        revision < self.revision
+            && self.late.iter().all(|it| it.revision != revision)
+            && (self.late.len() < MAX_LATE || self.late[0].revision < revision)
+    }
+
+    fn add_late(&mut self, late: LateFile) {
+        let place = self.late.partition_point(|it| it.revision < late.revision);
+        self.late.insert(place, late);
+        self.late.drain(..self.late.len().saturating_sub(MAX_LATE));
+    }
+}
+
 impl Delivered {
     fn is(&self, file: &InputFile) -> bool {
-        (self.revision, self.digest) == (Some(file.revision), file.digest)
+        match self.is_late {
+            true => self.as_late().is_some_and(|it| file.late.contains(&it)),
+            false => (self.revision, self.digest) == (Some(file.revision), file.digest),
+        }
+    }
+
+    fn as_late(&self) -> Option<LateFile> {
+        let (revision, digest) = (self.revision.filter(|_| self.is_late)?, self.digest?);
+        Some(LateFile { revision, digest })
+    }
+
+    fn check_late(&self, name: &str, by: &str, file: Option<&InputFile>) -> Result<(), Refusal> {
+        // Nothing would judge an administrator's.
+        let late = self.as_late().filter(|_| !by.starts_with(BY_ADMIN));
+        require!(
+            late.is_some(),
+            Malformed,
+            "a late file needs content and a revision, and only a scheduler delivers one"
+        );
+        let fits = |(file, late): (_, LateFile)| {
+            self.is(file) || InputFile::has_room_for_late(file, late.revision)
+        };
+        require!(
+            file.zip(late).is_some_and(fits),
+            Revision,
+            "a late {name} needs a free revision among the {MAX_LATE} highest below the one that stands"
+        );
+        Ok(())
     }
 
     fn check_after(&self, name: &str, file: &InputFile) -> Result<(), Refusal> {
@@ -110,6 +165,9 @@ impl Inputs {
 
     /// Gives [`Reply::Repeat`] for a delivery that has been made, and whose files still stand.
     pub fn admit(&self, deliver: &Deliver) -> Outcome {
+        for (name, change) in deliver.changes.iter().filter(|it| it.1.is_late) {
+            change.check_late(name, &deliver.by, self.files.get(name))?;
+        }
         let is_made = |(name, change): (&String, &Delivered)| {
             self.files
                 .get(name)
@@ -129,7 +187,7 @@ impl Inputs {
         if deliver.changes.iter().all(is_made) {
             return Ok(Reply::Repeat);
         }
-        for (name, change) in &deliver.changes {
+        for (name, change) in deliver.changes.iter().filter(|it| !it.1.is_late) {
             (self.files.get(name)).map_or(Ok(()), |file| change.check_after(name, file))?;
         }
         require!(
@@ -188,6 +246,15 @@ impl Ledger {
         (deliver.changes).retain(|name, change| !files.get(name).is_some_and(|it| change.is(it)));
         for (name, change) in deliver.changes {
             let file = self.inputs.files.entry(name).or_default();
+            if let Some(late) = change.as_late() {
+                file.add_late(late);
+                continue;
+            }
+            // History passes over a delivery that was undone, so that must not take the late ones with it.
+            let late = match change.revision.is_none() || deliver.by.starts_with(BY_ADMIN) {
+                true => std::mem::take(&mut file.late),
+                false => Vec::new(),
+            };
             let mut former = std::mem::take(&mut file.former);
             former.extend(file.digest.map(prefix));
             former.retain(|&it| Some(it) != change.digest.map(prefix));
@@ -200,6 +267,7 @@ impl Ledger {
                 revision: change.revision.unwrap_or(file.revision.amended()),
                 dated: change.dated,
                 former,
+                late,
             };
         }
         self.inputs.version = version;
@@ -249,4 +317,20 @@ impl Ledger {
         );
         Ok(())
     }
+}
+
+#[test]
+fn only_the_highest_late_files_are_kept() {
+    let mut file = InputFile {
+        revision: Revision::numbered(1000),
+        ..InputFile::default()
+    };
+    for revision in (1..200).map(|it| Revision::numbered(it * 7 % 200)) {
+        if file.has_room_for_late(revision) {
+            let digest = Digest::of(&[]);
+            file.add_late(LateFile { revision, digest });
+        }
+    }
+    let kept = file.late.iter().map(|it| it.revision.number);
+    assert!(kept.eq(200 - MAX_LATE as u64..200));
 }

@@ -51,7 +51,9 @@ pub use command::*;
 pub use frozen::{Frozen, FrozenArea, check_setpoints};
 pub use gate::{Cycle, Ended, MAX_REFREEZES, check_first_start};
 pub use horizon::{Audit, Extent, Horizon, Mark, Move};
-pub use inputs::{BY_ADMIN, Deliver, Delivered, InputFile, Inputs, MAX_INPUT_FILES};
+pub use inputs::{
+    BY_ADMIN, Deliver, Delivered, InputFile, Inputs, LateFile, MAX_INPUT_FILES, MAX_LATE,
+};
 pub use lineage::{Certify, Descendant};
 pub use old_inputs::{DeliverV7, InputsV7};
 pub use outcome::{Outcome, Refusal, Reply, Rule};

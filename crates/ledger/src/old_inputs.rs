@@ -46,6 +46,7 @@ impl From<InputsV7> for Inputs {
             revision: Revision::FIRST,
             dated: it.dated,
             former: it.former,
+            late: Vec::new(),
         });
         Self { version, files }
     }
@@ -74,6 +75,7 @@ impl Ledger {
                 digest,
                 bytes,
                 revision: None,
+                is_late: false,
                 dated,
             }),
         };

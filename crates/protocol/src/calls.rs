@@ -149,7 +149,7 @@ plain! {
     DeliverInputs { previous: u64, changes: BTreeMap<String, FileChange> }
     /// No content removes the file. No revision takes the next amendment of the one that stands.
     /// `dated` is when the change reached its sender.
-    FileChange { content: Option<Bytes>, revision: Option<ledger::Revision>, dated: Timestamp }
+    FileChange { content: Option<Bytes>, revision: Option<ledger::Revision>, dated: Timestamp, is_late: bool }
     ReadInputs { version: Option<u64>, after: u64, wait_ms: u32 }
     Ping {}
     ListReleases {}

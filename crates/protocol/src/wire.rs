@@ -215,7 +215,8 @@ structs! {
     Ended = Ended { cycle, at, schedule }
     Published = Published { id, payload, scheduler, areas, on_fallback, inputs, alarms }
     Inputs = Inputs { version, files }
-    InputFile = InputFile { digest, bytes, version, by, revision, dated, former }
+    InputFile = InputFile { digest, bytes, version, by, revision, dated, former, late }
+    LateFile = LateFile { revision, digest }
     Frozen = Frozen { cycle, refreezes, areas }
     FrozenArea = FrozenArea { basis, fallback, ties, terms, drift_mva }
     AreaView = AreaView {
@@ -241,7 +242,7 @@ structs! {
     SetAlarms = SetAlarmsRequest { stamp, alarms }
     Submission = Submission { version, cycle, ties, terms, payload }
     DeliverInputs = DeliverInputsRequest { previous, changes }
-    FileChange = FileChange { content, revision, dated }
+    FileChange = FileChange { content, revision, dated, is_late }
     Delay = DelayRequest { cycle, seconds, cause }
     Skip = SkipRequest { cycle, advance, cause }
     Redate = RedateRequest { cycle, start, cause }

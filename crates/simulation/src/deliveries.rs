@@ -53,6 +53,7 @@ async fn send(client: Client, sender: u32, lasting: Duration) -> Vec<(u64, Bytes
             content: Some(content.clone()),
             revision: None,
             dated: Timestamp::UNIX_EPOCH,
+            is_late: false,
         };
         let delivered = client.deliver_inputs(previous, [(FILE.into(), change)].into());
         acknowledged.extend(delivered.await.map(|()| (previous + 1, content)));

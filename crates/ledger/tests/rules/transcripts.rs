@@ -277,6 +277,7 @@ impl Player {
                         digest: (text != "gone").then(|| Digest::of(text.as_bytes())),
                         bytes: text.len() as u64,
                         revision: revision.parse().ok(),
+                        is_late: words.get("late", false),
                         dated: words.time().unwrap_or(START),
                     };
                     (name.to_owned(), change)

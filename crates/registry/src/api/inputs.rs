@@ -79,5 +79,6 @@ fn describe(change: &FileChange) -> Delivered {
         bytes: change.content.as_ref().map_or(0, |it| it.len() as u64),
         revision: change.revision,
         dated: change.dated,
+        is_late: change.is_late,
     }
 }

@@ -78,7 +78,9 @@ impl Lookback {
     pub fn payloads(&self) -> impl Iterator<Item = Digest> {
         let schedules = self.ended.iter().flat_map(|it| &it.schedule);
         let files = self.all_inputs().flat_map(Inputs::digests);
-        schedules.map(|it| it.payload).chain(files.map(|it| it.1))
+        let late = self.all_inputs().flat_map(|it| it.files.values());
+        let late = late.flat_map(|it| &it.late).map(|it| it.digest);
+        (schedules.map(|it| it.payload).chain(files.map(|it| it.1))).chain(late)
     }
 
     fn all_inputs(&self) -> impl Iterator<Item = &Inputs> {

@@ -19,6 +19,7 @@ fn changes<const N: usize>(files: [(&str, Option<&[u8]>); N]) -> BTreeMap<String
                 content,
                 revision: None,
                 dated,
+                is_late: false,
             },
         )
     };

@@ -43,6 +43,7 @@ async fn a_release_that_cant_be_served_is_told_so_and_0_5_is_served_until_a_file
                 content,
                 revision,
                 dated,
+                is_late: false,
             },
         )];
         admin

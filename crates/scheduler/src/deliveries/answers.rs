@@ -9,9 +9,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::desk::{Desk, Shared, State, system_time};
+use super::upkeep::Late;
 use super::{HISTORY_PATIENCE, offers::Offers};
 use crate::Inputs;
-use crate::inputs::FILES;
+use crate::inputs::{FILES, PROFILES};
 
 /// How long a sender waits to hear that the registry has its file.
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(5);
@@ -67,10 +68,14 @@ impl Role for Answers {
                 // It may be a retry of one that went to the other scheduler.
                 let search = async {
                     let had = self.0.history_from(&id.name, &shared.version).await?;
-                    self.0.lost_nothing(document, &had).await
+                    self.0.judge_late(document, &had, &shared).await
                 };
                 match timeout(HISTORY_PATIENCE, search).await {
-                    Ok(Ok(true)) => _ = self.0.state().saved.insert(id.clone()),
+                    Ok(Ok(Late::Saved)) => _ = self.0.state().saved.insert(id.clone()),
+                    Ok(Ok(Late::Misfit(cause))) => return Err(Answer::Invalid(cause)),
+                    Ok(Ok(Late::Due)) => {}
+                    // A forecast may have rows that count, so it is kept until that is known.
+                    Ok(Err(_)) | Err(_) if id.name.file == PROFILES => {}
                     _ => return Err(self.0.state().conflict(id)),
                 }
             }

@@ -1,6 +1,7 @@
 //! What this scheduler knows of the registry's inputs, and how its own documents stand to those.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
@@ -15,6 +16,7 @@ use tokio::task::spawn_blocking;
 use super::ahead::Ahead;
 use super::direct::is_direct;
 use super::first::First;
+use super::forecasts::Forecasts;
 use super::lost::Lost;
 use super::offers::Offers;
 use crate::Inputs;
@@ -38,6 +40,7 @@ pub struct Desk {
     pub client: Client,
     pub time: Time,
     pub lost: Lost,
+    pub forecasts: Forecasts,
     state: Mutex<State>,
     /// Held while the registry is read, so that an older answer never follows a newer.
     reading: tokio::sync::Mutex<()>,
@@ -71,7 +74,8 @@ pub struct State {
 }
 
 impl Desk {
-    pub fn new(kept: Arc<Kept>, client: Client, time: Time, lost: Lost, first: First) -> Self {
+    pub fn new(kept: Arc<Kept>, client: Client, time: Time, folder: &Path, first: First) -> Self {
+        let lost = Lost::load(folder);
         let set = Snapshot::of(Files::new(), Err("the registry has no inputs yet".into()));
         let version = ledger::Inputs::default();
         let state = State {
@@ -93,6 +97,7 @@ impl Desk {
             client,
             time,
             lost,
+            forecasts: Forecasts::load(folder),
             state: state.into(),
             reading: tokio::sync::Mutex::default(),
             changed: watch::Sender::default(),

@@ -110,6 +110,7 @@ impl Deliveries {
                     content,
                     revision: None,
                     dated,
+                    is_late: false,
                 },
             );
         }

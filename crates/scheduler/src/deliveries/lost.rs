@@ -130,6 +130,10 @@ impl Lost {
         }
     }
 
+    pub fn cluster(&self) -> Option<String> {
+        self.cluster.borrow().clone()
+    }
+
     pub fn revisions(&self) -> BTreeMap<String, Revision> {
         let kept = &self.known().kept;
         kept.iter()
@@ -162,6 +166,7 @@ impl Lost {
                     content: kept.content.clone(),
                     revision: revision.filter(|_| file.map(|it| it.revision) < revision),
                     dated: kept.file.dated,
+                    is_late: false,
                 };
                 lost.insert(name.into(), change);
             } else if let Some(file) = file

@@ -1,15 +1,17 @@
 //! Takes documents from this scheduler's folder to the registry, and the inputs in force from there.
 //!
 //! A schedule is made only from a version that the registry holds, so both schedulers have the same.
-//! The registry refuses a lower revision, so neither needs to know what the other was given.
+//! The highest revision stands there, so neither needs to know what the other was given.
 
 mod ahead;
 mod answers;
 mod desk;
 mod direct;
 mod first;
+mod forecasts;
 #[cfg(test)]
 mod histories;
+mod lineup;
 mod lost;
 mod offers;
 mod settling;
@@ -73,13 +75,7 @@ impl Deliveries {
             true => first.done = Some(Vec::new()),
             false => first = First::load(state),
         }
-        let desk = Arc::new(Desk::new(
-            kept,
-            client,
-            time,
-            lost::Lost::load(state),
-            first,
-        ));
+        let desk = Arc::new(Desk::new(kept, client, time, state, first));
         let deliveries = Self {
             inlet: Inlet::new(desk.kept.clone(), Arc::new(answers::Answers(desk.clone()))),
             desk,
@@ -171,6 +167,7 @@ impl Deliveries {
             never = self.inlet.run() => never,
             never = self.keep_finding_undone() => never,
             never = self.keep_judging_late() => never,
+            never = self.keep_comparing_forecasts() => never,
             never = self.keep_tidy(alarms) => never,
         }
     }

@@ -49,6 +49,9 @@ impl Deliveries {
                 changes = BTreeMap::from_iter(taken.iter().map(|it| self.change(it, &shared)));
             }
             if changes.is_empty() {
+                changes = desk.forecasts.take_due(&shared.version, desk.time_now());
+            }
+            if changes.is_empty() {
                 if has_read_plain && shared.version.version > 0 {
                     desk.state().first.finish(&shared.version);
                 }
@@ -191,6 +194,7 @@ impl Deliveries {
             revision: Some(name.revision)
                 .filter(|_| is_numbered(&document.id) || standing.is_none()),
             dated: timestamp(document.arrived).max(least),
+            is_late: false,
         };
         (name.file.clone(), change)
     }

@@ -11,10 +11,10 @@ use ledger::InputFile;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::desk::{Desk, State, timestamp};
+use super::desk::{Desk, Shared, State, timestamp};
+use super::forecasts::Place;
 use super::{Deliveries, HISTORY_PATIENCE, MOST_LOOKED_BACK, first};
 use crate::alarms::Alarms;
-use crate::inputs::{PROFILES, adds_rows};
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 /// How many refused documents of a file wait for other files to change.
@@ -44,13 +44,32 @@ impl Deliveries {
                 let version = shared.version.files.get(file).map_or(0, |it| it.version);
                 for document in documents {
                     let id = document.id.clone();
-                    match timeout(HISTORY_PATIENCE, desk.lost_nothing(document, &had)).await {
-                        Ok(Ok(true)) => _ = desk.state().saved.insert(id),
-                        Ok(Ok(false)) => _ = desk.state().passed.insert(id, version),
+                    let judged = desk.judge_late(document, &had, &shared);
+                    match timeout(HISTORY_PATIENCE, judged).await {
+                        Ok(Ok(Late::Saved)) => _ = desk.state().saved.insert(id),
+                        Ok(Ok(Late::Passed)) => _ = desk.state().passed.insert(id, version),
+                        Ok(Ok(Late::Due)) => {
+                            let bytes = Bytes::from_owner(document.bytes.clone());
+                            desk.make_due(id.name.revision, bytes);
+                        }
+                        Ok(Ok(Late::Misfit(cause))) => {
+                            desk.state().causes.insert(id.clone(), cause);
+                            desk.state().passed.insert(id, version);
+                        }
                         _ => break,
                     }
                 }
                 desk.judged.send_replace(());
+            }
+            _ = timeout(CHECK_EVERY, changed.changed()).await;
+        }
+    }
+
+    pub(super) async fn keep_comparing_forecasts(&self) -> Infallible {
+        let mut changed = self.changes();
+        loop {
+            if self.desk.compare_forecasts(&self.shared()).await.is_ok() {
+                self.desk.judged.send_replace(());
             }
             _ = timeout(CHECK_EVERY, changed.changed()).await;
         }
@@ -89,10 +108,13 @@ impl Deliveries {
             if !saved.is_empty() {
                 kept.accept(saved).await?;
             }
-            let spent = desk.state().spent(&kept.holdings());
+            let (holdings, own) = (kept.holdings(), desk.clone());
+            desk.keep_accepted_forecasts(&holdings).await;
+            let saved = spawn_blocking(move || own.forecasts.save()).await?;
+            let spent = desk.state().spent(&holdings);
             match spent.is_empty() {
-                true => io::Result::Ok(()),
-                false => kept.retire(spent).await,
+                true => saved,
+                false => kept.retire(spent).await.and(saved),
             }
         };
         let stored = stored.await;
@@ -128,27 +150,39 @@ impl Desk {
         Ok(had)
     }
 
-    /// Whether a document that the registry can no longer take has had all the effect that it would
-    /// have had in order. A forecast hasn't if the higher ones lack a row of its that is still to be used.
-    pub async fn lost_nothing(
+    /// What becomes of a document whose file has a revision at least as high.
+    pub async fn judge_late(
         &self,
         document: &Document,
         had: &[InputFile],
-    ) -> anyhow::Result<bool> {
-        let Id { name, digest } = &document.id;
+        shared: &Shared,
+    ) -> anyhow::Result<Late> {
         let was_in_time = self.state().was_in_time(document, had);
-        if !was_in_time || name.file != PROFILES || had.iter().any(|it| it.digest == Some(*digest))
+        let place = match had
+            .iter()
+            .any(|it| it.revision == document.id.name.revision)
         {
-            return Ok(was_in_time);
-        }
-        let higher = had.iter().rev().filter(|it| it.revision > name.revision);
-        let (higher, start) = (
-            Vec::from_iter(higher.filter_map(|it| it.digest)),
-            self.state().reader.start,
-        );
-        let own = Bytes::from_owner(document.bytes.clone());
-        Ok(!adds_rows(&self.client, own, &higher, start).await?)
+            true => Place::Idle,
+            false => self.place(document, shared).await?,
+        };
+        Ok(match place {
+            Place::Due => Late::Due,
+            Place::Misfit(cause) => Late::Misfit(cause),
+            Place::There { is_ahead: false } => Late::Saved,
+            _ if was_in_time => Late::Saved,
+            _ => Late::Passed,
+        })
     }
+}
+
+pub enum Late {
+    /// It has had all the effect that it would have had in order.
+    Saved,
+    /// Its sender must hear that a higher one stands.
+    Passed,
+    /// It is a forecast with rows that the registry has yet to get.
+    Due,
+    Misfit(String),
 }
 
 impl State {

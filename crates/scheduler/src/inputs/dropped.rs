@@ -1,4 +1,4 @@
-//! Gives a cycle the rows that the forecast in force has dropped, from the forecasts before it.
+//! Gives a cycle the rows that the forecast in force has dropped, from the lower revisions.
 //!
 //! It reads only the registry's versions, so everyone who asks about a schedule gets the same rows.
 
@@ -9,16 +9,11 @@ use bytes::Bytes;
 use grid::table::{Cell, Writer};
 use grid::{Forecast, PERIOD};
 use jiff::Timestamp;
-use ledger::{Cycle, InputFile};
+use ledger::Cycle;
 use protocol::Client;
-use summary::Digest;
-use tokio::task::spawn_blocking;
 
-use super::{Inputs, PROFILES, profiles};
-use crate::deliveries::{is_direct, put_back_from};
-
-/// How many forecasts that start before the cycle are searched: a day of one for each cycle.
-const MOST_OLDER: usize = 96;
+use super::lower::{Lower, read};
+use super::{Inputs, PROFILES};
 
 impl Inputs {
     /// These inputs, which are that version, as the cycle's schedule uses them.
@@ -50,16 +45,16 @@ impl Inputs {
         if own.start < start || !is_in_step(own, start) {
             return Ok(None);
         }
-        let (mut rows, mut file, mut older) = (Rows::new(own, start, periods), file.clone(), 0);
-        while !rows.is_whole() && older < MOST_OLDER {
+        let (mut rows, mut lower) = (
+            Rows::new(own, start, periods),
+            Lower::new(client, file, start),
+        );
+        while !rows.is_whole() {
             // A forecast that can't be used still supersedes those before it.
-            let before = in_force_before(client, &file, start).await?;
-            let Some(before) = before.filter(|it| is_in_step(&it.1, start)) else {
-                break;
-            };
-            rows.fill(&before.1);
-            older += usize::from(before.1.start < start);
-            file = before.0;
+            match lower.next().await? {
+                Some(it) if is_in_step(&it.forecast, start) => rows.fill(&it.forecast),
+                _ => break,
+            }
         }
         let Some(bytes) = rows.into_csv() else {
             return Ok(None);
@@ -85,66 +80,9 @@ impl Inputs {
     }
 }
 
-/// Whether a forecast has a row from `start` on that none of these `others` in the registry has.
-pub(crate) async fn adds_rows(
-    client: &Client,
-    own: Bytes,
-    others: &[Digest],
-    start: Timestamp,
-) -> anyhow::Result<bool> {
-    let Ok(own) = read(own).await else {
-        return Ok(false);
-    };
-    let times = (0..own.periods as i32).map(|it| own.start + PERIOD * it);
-    let mut times = Vec::from_iter(times.filter(|it| *it >= start));
-    for &digest in others {
-        if times.is_empty() {
-            break;
-        }
-        if let Ok(other) = read(client.fetch(&[digest]).await?.concat().into()).await {
-            times.retain(|it| other.rows(*it, 1).is_err());
-        }
-    }
-    Ok(!times.is_empty())
-}
-
-/// The forecast that this one replaced, unless there was none, or the history leaves that in doubt.
-async fn in_force_before(
-    client: &Client,
-    file: &InputFile,
-    start: Timestamp,
-) -> anyhow::Result<Option<(InputFile, Arc<Forecast>)>> {
-    // The step from one that was put back is to its original, past all that were refused.
-    let original = put_back_from(client, PROFILES, file).await?;
-    let version = match original.unwrap_or(file.version - 1) {
-        0 => return Ok(None),
-        number => client.inputs_at(number).await?,
-    };
-    let file = version.files.get(PROFILES);
-    let Some((file, digest)) = file.and_then(|it| Some((it.clone(), it.digest?))) else {
-        return Ok(None);
-    };
-    let forecast = if is_direct(&file) && original.is_none() {
-        // It may have been replaced before a scheduler could undo it, so it must fit its own lists.
-        let files = client.fetch_inputs(&version).await?;
-        let then = spawn_blocking(move || Inputs::of(files)).await?.ok();
-        (then.filter(|it| it.check_shares(start).is_ok())).and_then(|it| it.forecast)
-    } else {
-        let bytes = client.fetch(&[digest]).await?.concat();
-        read(bytes.into()).await.ok()
-    };
-    Ok(forecast.map(|it| (file, it)))
-}
-
 /// Whether its rows begin when periods do.
 fn is_in_step(forecast: &Forecast, start: Timestamp) -> bool {
     forecast.start.duration_since(start).as_nanos() % PERIOD.as_nanos() == 0
-}
-
-async fn read(bytes: Bytes) -> anyhow::Result<Arc<Forecast>> {
-    Ok(spawn_blocking(move || profiles::forecast(&bytes))
-        .await??
-        .into())
 }
 
 /// Each profile of the forecast in force, in each of a cycle's periods.
@@ -205,6 +143,7 @@ impl Rows {
 
 #[test]
 fn each_row_is_the_newest_forecasts_and_a_gap_is_no_value() {
+    use super::profiles;
     let start: Timestamp = "2027-06-01T00:00:00Z".parse().unwrap();
     let table = |names: &str, cells: &str, periods: std::ops::Range<i32>| {
         let rows = periods.map(|it| format!("{},{cells}\n", start + PERIOD * it));

@@ -4,6 +4,7 @@ mod contingencies;
 mod day;
 mod dropped;
 mod folder;
+mod lower;
 mod misread;
 mod origins;
 mod outages;
@@ -31,7 +32,7 @@ use optimiser::{Bus, Transmission};
 
 use crate::deliveries::undated;
 use contingencies::Contingencies;
-pub(crate) use dropped::adds_rows;
+pub(crate) use lower::{Found, Lower};
 pub(crate) use origins::Origin;
 use outages::Outage;
 pub(crate) use reader::{InputReader, MOST_NEW_BYTES};

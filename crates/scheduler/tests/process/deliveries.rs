@@ -200,6 +200,7 @@ async fn outages_that_came_before_a_case_that_moves_their_rows_are_refused() {
         content: Some(case.to_text("turned").into()),
         revision: None,
         dated: jiff::Timestamp::now() + std::time::Duration::from_hours(1),
+        is_late: false,
     };
     let changes = [("transmission.m".into(), change)].into();
     admin.deliver_inputs(first, changes).await.unwrap();
@@ -292,6 +293,7 @@ async fn what_an_administrator_delivers_is_judged_as_if_it_had_been_put() {
                 content,
                 revision: None,
                 dated,
+                is_late: false,
             },
         )
     });

@@ -83,6 +83,7 @@ fn deliver(world: &mut World, content: &'static str) -> Digest {
             content: Some(content.into()),
             revision: None,
             dated: jiff::Timestamp::UNIX_EPOCH,
+            is_late: false,
         };
         let changes = [("grid.m".into(), change)].into();
         (admin.deliver_inputs(admin.inputs().await?.version, changes)).await

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use grid::PERIOD;
 use ledger::Cycle;
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
 
 use super::world::{START, World};
 
@@ -16,12 +18,16 @@ async fn send(world: &mut World, scheduler: usize, revision: u8, periods: Range<
 }
 
 async fn first_load(world: &mut World) -> f64 {
+    loads(world, 2).await.unwrap()[0]
+}
+
+async fn loads(world: &mut World, periods: u32) -> Option<Vec<f64>> {
     world.heal().await;
     let shared = world.deliveries(1).unwrap().shared();
     let cycle = Cycle {
         number: 1,
         start: START,
-        periods: 2,
+        periods,
         opened_at: START,
         closed_at: None,
         delay_s: 0,
@@ -29,7 +35,8 @@ async fn first_load(world: &mut World) -> f64 {
     };
     let (inputs, client) = (shared.inputs().unwrap(), world.registry.client(1, 0));
     let inputs = inputs.for_cycle(&client, &shared.version, &cycle).await;
-    inputs.unwrap().outlooks(START, 2).unwrap()[0].load
+    let outlooks = inputs.unwrap().outlooks(START, periods as usize).ok()?;
+    Some(outlooks.iter().map(|it| it.load).collect())
 }
 
 /// The first scheduler is cut off with revision 2, and gets 3 too if it is `is_sent_all`.
@@ -49,23 +56,30 @@ async fn a_backlog_at_one_scheduler_keeps_its_dropped_rows() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_overtaken_forecast_gets_200_only_if_none_of_its_rows_would_count() {
-    for (third, code, alarms) in [(0..3, 200, 0), (1..3, 409, 1)] {
+async fn an_overtaken_forecast_gets_200_and_raises_no_alarm() {
+    for third in [0..3, 1..3] {
         let mut world = overtaken(third, false).await;
-        assert_eq!(world.deliveries(0).unwrap().refusals().len(), alarms);
-        assert_eq!(send(&mut world, 0, 2, 0..2).await, code);
+        assert_eq!(world.deliveries(0).unwrap().refusals().len(), 0);
+        assert_eq!(send(&mut world, 0, 2, 0..2).await, 200);
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "late-forecast-adds-no-rows"]
-async fn a_forecast_that_comes_after_a_higher_one_adds_its_rows() {
-    let load = first_load(&mut overtaken(1..3, false).await).await;
-    assert_eq!(load, 0.2, "late-forecast-adds-no-rows");
+async fn a_feed_whose_numbers_fall_is_told() {
+    let mut world = World::new(0).await;
+    assert_eq!(send(&mut world, 0, 9, 0..2).await, 200);
+    assert_eq!(send(&mut world, 0, 1, 1..3).await, 409);
+    world.heal().await;
+    assert_eq!(world.deliveries(0).unwrap().refusals().len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "late-forecast-adds-no-rows"]
+async fn a_forecast_that_comes_after_a_higher_one_adds_its_rows() {
+    let load = first_load(&mut overtaken(1..3, false).await).await;
+    assert_eq!(load, 0.2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restored_registry_gets_back_the_rows_that_the_last_forecast_dropped() {
     let mut world = World::new(0).await;
     assert_eq!(send(&mut world, 0, 1, 0..2).await, 200);
@@ -78,5 +92,49 @@ async fn a_restored_registry_gets_back_the_rows_that_the_last_forecast_dropped()
     }
     world.registry.state().stored = backup;
     let load = first_load(&mut world).await;
-    assert_eq!(load, 0.2, "late-forecast-adds-no-rows");
+    assert_eq!(load, 0.2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_row_is_the_highest_revisions_through_any_order_cut_stop_and_restore() {
+    const PERIODS: i32 = 6;
+    for seed in 0..std::env::var("HISTORIES").map_or(48, |it| it.parse().unwrap()) {
+        let (mut random, mut world) = (ChaCha8Rng::seed_from_u64(seed), World::new(seed).await);
+        let mut forecasts = vec![(1, 0..PERIODS)];
+        for revision in 2..8 {
+            let first = random.random_range(0..PERIODS);
+            forecasts.push((revision, first..first + random.random_range(1..4)));
+        }
+        let highest = |period| forecasts.iter().rfind(|it| it.1.contains(&period));
+        let expected = (0..PERIODS).map(|it| f64::from(highest(it).unwrap().0) / 10.0);
+        let (expected, mut backup) = (
+            Vec::from_iter(expected),
+            world.registry.state().stored.clone(),
+        );
+        forecasts.shuffle(&mut random);
+        for (revision, periods) in forecasts {
+            let scheduler = random.random_range(0..2);
+            world.start(scheduler, jiff::SignedDuration::ZERO).await;
+            world.registry.state().is_rough = true;
+            world.registry.state().is_cut[scheduler] = random.random_bool(0.3);
+            let code = send(&mut world, scheduler, revision, periods).await;
+            assert!([200, 202, 409].contains(&code), "seed {seed}: {code}");
+            match random.random_range(0..8) {
+                0 => backup = world.registry.state().stored.clone(),
+                1 => world.stop(scheduler).await,
+                2 | 3 => {
+                    for scheduler in 0..2 {
+                        world.stop(scheduler).await;
+                    }
+                    world.registry.state().stored = backup.clone();
+                }
+                _ => {}
+            }
+        }
+        let found = loads(&mut world, PERIODS as u32).await;
+        assert_eq!(found, Some(expected), "seed {seed}");
+        for scheduler in 0..2 {
+            world.stop(scheduler).await;
+        }
+    }
 }

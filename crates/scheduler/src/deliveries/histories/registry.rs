@@ -64,6 +64,7 @@ impl Registry {
                 bytes: bytes.as_ref().map_or(0, |it| it.len() as u64),
                 revision: it.revision,
                 dated: it.dated,
+                is_late: it.is_late,
             };
             stored.payloads.extend(digest.zip(bytes));
             (name, change)
