@@ -41,3 +41,40 @@ pub struct Witness {
     /// What an imaginary device at the interface adds to its exchange.
     pub nudge_mva: Complex,
 }
+
+/// What a proof by comparison networks adds to a period's [`Cells`]. `docs/internals/comparison.md` has the terms.
+///
+/// A plant with a Q(P) curve may then be asked for any P in its range, and its witnesses' Q is ignored.
+#[derive(Clone, Debug, Default)]
+pub struct Comparison {
+    /// The edges to halve, in order. Each middle is the next point, and the witnesses are the first.
+    pub cuts: Vec<[usize; 2]>,
+    /// For the limits.
+    pub sectors: Vec<Patch>,
+    /// For the exchange.
+    pub patches: Vec<Patch>,
+}
+
+/// Some points that share their lines with each other, and with all the poles.
+#[derive(Clone, Debug)]
+pub struct Patch {
+    pub points: Vec<usize>,
+    /// For each of the band's equal slices, from its low end.
+    pub slices: Vec<Lines>,
+    pub rounds: usize,
+}
+
+/// The straight lines that stand in for what bends the wrong way. Any within their ranges are sound.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Lines {
+    /// By bus: the g of the loss on the way to its parent. It is a power that the bus sends, over its own squared voltage.
+    pub tangents: Vec<Complex>,
+    /// By bus, from 0 to 1: the credit in the least Q that it sends, and in the greatest.
+    pub credits: Vec<[f64; 2]>,
+    /// By response: the voltage τ at which its root's tangent touches. It is positive.
+    pub touches: Vec<f64>,
+    /// The shares a and b, from 0 to 1, for each ramp of each response in turn.
+    pub ramps: Vec<[f64; 2]>,
+    /// The same for each flexible device that has a curve, even if it stands still, and each two points of that in turn.
+    pub curves: Vec<[f64; 2]>,
+}

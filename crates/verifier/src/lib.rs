@@ -33,7 +33,7 @@ use summary::columns::Layout;
 
 pub use appeal::Appeal;
 pub use budget::Budget;
-pub use claim::{Cells, Claim, Witness};
+pub use claim::{Cells, Claim, Comparison, Lines, Patch, Witness};
 use energy::{Energy, Role};
 use network::Network;
 use numbers::{Interval, abs, most, up};
