@@ -70,6 +70,7 @@ impl Found {
         let start = Start {
             record,
             past: past::PastFile::new(config).read(),
+            boot: around.boot.clone(),
             is_behind,
             is_paired: around.other.is_some(),
             told: PeriodRows::read(&outputs),

@@ -245,19 +245,11 @@ impl Judge {
             periods,
         });
         let meter = self.meter.latest(review_list, inputs);
-        let charge = self.charges.used().map(|it| it.sighting);
+        let sighted = |it: Option<&Document>| Vec::from_iter(it.map(|it| review_list.sighting(it)));
         let sightings = [
-            (
-                FORECAST,
-                review_list
-                    .highest(FORECAST)
-                    .map(|it| review_list.sighting(it)),
-            ),
-            (METER, meter.map(|it| review_list.sighting(it))),
-            (
-                CHARGE,
-                charge.min_by_key(|it| self.horizon.clock.age(it, review_list.now)),
-            ),
+            (FORECAST, sighted(review_list.highest(FORECAST))),
+            (METER, sighted(meter)),
+            (CHARGE, self.charges.used().map(|it| it.sighting).collect()),
         ];
         let set = self
             .lengthen(set, &forecasts, reader)
@@ -272,7 +264,7 @@ impl Judge {
             }),
             charges: self.charges.clone(),
             switches: self.switches.rows(&self.ties),
-            sightings: (sightings.into_iter().filter_map(|it| Some((it.0, it.1?)))).collect(),
+            sightings: sightings.into(),
             awaits_verdicts: false,
             is_provisional: self.is_provisional(),
             forecasts,
@@ -480,7 +472,8 @@ fn explain(document: &Document, cause: &str) -> String {
 }
 
 fn is_same(one: &InForce, other: &InForce) -> bool {
-    let came = |it: &InForce| Vec::from_iter(it.sightings.values().map(|it| it.delivered));
+    let came =
+        |it: &InForce| Vec::from_iter(it.sightings.values().flatten().map(|it| it.delivered));
     let is_same_value = match (&one.value, &other.value) {
         (Ok(one), Ok(other)) => Arc::ptr_eq(one, other),
         (one, other) => one.as_ref().err() == other.as_ref().err(),

@@ -93,8 +93,8 @@ pub struct InForce {
     pub charges: Arc<Charges>,
     /// In rising revision, so each tie's last row stands.
     pub switches: Vec<(Revision, Switch)>,
-    /// Of each file that can grow too old.
-    pub sightings: BTreeMap<&'static str, Sighting>,
+    /// Of each file that can grow too old. It is as old as the youngest of these.
+    pub sightings: BTreeMap<&'static str, Vec<Sighting>>,
     /// Whether there may be documents that no active copy has judged.
     pub awaits_verdicts: bool,
     /// Whether some are plain files, which may yet be mended in place.

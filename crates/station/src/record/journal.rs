@@ -131,12 +131,12 @@ impl Journal {
         entries: Vec<Entry>,
         record: &Record,
     ) -> io::Result<()> {
-        // To lose a heartbeat only makes the next start's gap longer. A summary can be made again, and
-        // the meter has its own log.
+        // To lose a heartbeat only makes the next start's gap longer. A summary can be made again, the
+        // meter has its own log, and documents have their own stamps.
         let is_heartbeat = entries.iter().all(|it| match it {
             Entry::Until(_) | Entry::Active(_) | Entry::Heard(_) | Entry::Proved(_) => true,
             Entry::Control(control) => !control.is_lost,
-            Entry::MeterSamples(..) => true,
+            Entry::MeterSamples(..) | Entry::Arrivals(_) => true,
             _ => false,
         });
         let added = Vec::from_iter(lines(entries).into_iter().chain(self.closing_line()));

@@ -1,9 +1,10 @@
 //! All that an area remembers over a restart, besides its inputs and its proofs.
 //!
 //! It changes only by [`Entry`], so whoever applies the same entries has the same record. No entry
-//! names a path, and only [`Entry::Heard`] uses the machine's own clocks, so that may be another machine.
+//! names a path, and only [local](Entry::is_local) ones use the machine's own clocks, so that may be another machine.
 
 mod account;
+mod arrivals;
 mod control;
 mod earlier;
 pub mod gain;
@@ -29,6 +30,7 @@ use serde_bytes::ByteBuf;
 use summary::Digest;
 
 pub use account::{Account, Unseen};
+pub use arrivals::{Aged, Arrivals};
 pub use control::{Carriers, Control};
 use gain::Gains;
 pub use gauges::{Gauges, Source};
@@ -103,6 +105,8 @@ pub struct Record {
     pub samples: Samples,
     /// What the writer last heard from the registry, and its clock. Only its own machine has this.
     pub heard: Option<Arc<(Setting, Clock)>>,
+    /// Only its own machine has these, too.
+    pub arrivals: Arc<Arrivals>,
     /// Whether another machine may run as the writer, or have run since: the record was copied or shipped
     /// here, or this copy has had to wait. It stays so until the registry makes this copy active.
     pub is_foreign: bool,
@@ -145,7 +149,7 @@ pub enum Entry {
     Active(Timestamp),
     Heard(Option<Arc<(Setting, Clock)>>),
     Refusals(Refusals),
-    /// Forgets all but its own switches. Another copy's record follows.
+    /// Forgets all but its own switches and arrivals. Another copy's record follows.
     Afresh,
     Foreign(bool),
     Marks(retired::Marks),
@@ -165,13 +169,14 @@ pub enum Entry {
     /// With when they came.
     MeterSamples(Arc<MeterRows>, Timestamp),
     ChargeSamples(Arc<ChargeSamples>),
+    Arrivals(Arc<Arrivals>),
 }
 
 impl Entry {
     /// Whether it is true only of the machine that made it.
     pub fn is_local(&self) -> bool {
         use Entry::*;
-        matches!(self, Heard(_) | Foreign(_) | OwnSwitches(_))
+        matches!(self, Heard(_) | Foreign(_) | OwnSwitches(_) | Arrivals(_))
     }
 }
 
@@ -199,6 +204,7 @@ impl Default for Record {
             refusals: Refusals::new(),
             samples: Samples::default(),
             heard: None,
+            arrivals: Arc::default(),
             is_foreign: false,
             own_switches: Vec::new(),
             proved: None,
@@ -245,6 +251,7 @@ impl Record {
             Entry::Control(control) => self.control = Some(control),
             Entry::Quota(start, used) => self.quota = (start, used),
             Entry::Heard(heard) => self.heard = heard,
+            Entry::Arrivals(arrivals) => self.arrivals = arrivals,
             Entry::Refusals(refusals) => self.refusals = refusals,
             Entry::FileGauges(gauges) => self.gauges = Arc::new(gauges.into()),
             Entry::MeterSamples(rows, came) => self.samples.take_meter(&rows, came),
@@ -253,6 +260,7 @@ impl Record {
             Entry::Afresh => {
                 let old = std::mem::take(self);
                 self.own_switches = old.own_switches;
+                self.arrivals = old.arrivals;
                 self.is_foreign = true;
             }
             Entry::OwnSwitches(switches) => self.own_switches = switches,
@@ -289,6 +297,7 @@ impl Record {
             Entry::Gauges(self.gauges.clone()),
             Entry::Refusals(self.refusals.clone()),
             Entry::Heard(self.heard.clone()),
+            Entry::Arrivals(self.arrivals.clone()),
             Entry::OwnSwitches(self.own_switches.clone()),
         ];
         entries.extend(self.samples.entries());

@@ -4,6 +4,7 @@
 //! An event only changes what is known. The same few stages then bring everything else up to date, so
 //! no outcome depends on which event came.
 
+mod ages;
 mod booking;
 mod confirming;
 mod contradiction;
@@ -50,7 +51,7 @@ use super::clock::{Moment, Now};
 use super::inputs::{AGEING, Current, Horizon};
 use super::outputs::{Output, PeriodRows};
 use super::past::Past;
-use super::record::{Entry, Record};
+use super::record::{Arrivals, Entry, Record};
 use super::search::Checked;
 use crate::Config;
 
@@ -63,6 +64,8 @@ pub struct Start {
     /// Whether anything shows that there has been a newer record.
     pub is_behind: bool,
     pub past: Past,
+    /// Differs for each machine, and each time that it boots.
+    pub boot: String,
     /// Whether it is one of two copies.
     pub is_paired: bool,
     /// The rows in the output files, and the hold that would withdraw those files.
@@ -95,6 +98,9 @@ pub struct State {
     /// When the devices' figures last changed.
     restated_at: Duration,
     are_fresh: [bool; 3],
+    /// What earlier processes knew of the documents' ages.
+    inherited: Arc<Arrivals>,
+    boot: String,
     horizon: Horizon,
     /// What the registry said last.
     heard: Option<Setting>,
@@ -158,6 +164,8 @@ impl State {
             edited_ties: Vec::new(),
             restated_at: now.steady,
             are_fresh: [true; 3],
+            inherited: start.record.arrivals.clone(),
+            boot: start.boot,
             horizon: Horizon::default(),
             heard: None,
             viewed: None,
@@ -208,6 +216,7 @@ impl State {
         if is_tick && self.timing.deadline().is_some() {
             self.order(Job::AskTime);
         }
+        self.note_arrivals();
         let are_fresh = AGEING.map(|name| self.check_age(name).is_ok());
         if std::mem::replace(&mut self.are_fresh, are_fresh) != are_fresh {
             self.change();

@@ -111,7 +111,11 @@ impl State {
             for Delivered { id, sighting, rows } in charges.beyond(&last) {
                 // It may have waited through a stop, or at the other copy.
                 let waited = Some(sighting.first_age()).filter(|it| *it > TOLERANCE.unsigned_abs());
-                let came = gauges.date(id, then(sighting.at.steady) - waited.unwrap_or_default());
+                let came = match self.inherited_age(sighting) {
+                    Some(age) => now - age,
+                    None => then(sighting.at.steady) - waited.unwrap_or_default(),
+                };
+                let came = gauges.date(id, came);
                 gauges.take(&rows.by_store, id.name.revision.into(), came);
             }
             last = charges.clone();

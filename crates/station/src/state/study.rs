@@ -1,7 +1,5 @@
 //! From the inputs in force to the day that is certified or verified.
 
-use std::time::Duration;
-
 use agent::Setting;
 use grid::{Conditions, PERIOD};
 
@@ -181,26 +179,5 @@ impl State {
         Some(format!(
             "tie {tie} is not enrolled, so its branch must stand as the network file has it"
         ))
-    }
-
-    /// A file that isn't there has none.
-    fn age(&self, name: &str) -> Option<Duration> {
-        let sighting = self.revision.sightings.get(name);
-        let own = sighting.map(|it| self.horizon.clock.age(it, self.now));
-        own.into_iter().chain(self.age_of_samples(name)).min()
-    }
-
-    pub(super) fn check_age(&self, name: &str) -> Result<(), String> {
-        let limit_s = match name {
-            FORECAST => self.config.max_age.forecast_s,
-            METER => self.config.max_age.meter_s,
-            _ => self.config.max_age.charge_s,
-        };
-        match self.age(name) {
-            Some(age) if age.as_secs_f64() > limit_s as f64 => {
-                Err(format!("{name} is older than its limit of {limit_s} s"))
-            }
-            _ => Ok(()),
-        }
     }
 }

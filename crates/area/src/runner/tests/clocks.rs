@@ -331,3 +331,32 @@ async fn a_clock_that_was_hours_ahead_books_no_clip_that_is_yet_to_come() {
         assert!((after - before).abs() < 1e-9, "{before} {after}");
     }
 }
+
+#[test]
+fn a_clock_that_is_set_before_a_restart_changes_no_inputs_age() {
+    let cases = [-60, 60].map(|ahead| [(ahead, 0), (ahead, 1)]);
+    for (ahead, boots) in cases.into_iter().flatten() {
+        let mut rig = Rig::new();
+        let set_ahead = |rig: &Rig, minutes| {
+            lock(&rig.machine.time).1 = SignedDuration::from_mins(minutes);
+            *lock(&rig.machine.stamps_ahead) = SignedDuration::from_mins(minutes);
+        };
+        set_ahead(&rig, ahead);
+        rig.compare_clocks();
+        rig.put("meter.csv", METER);
+        rig.put("charge.csv", CHARGE);
+        rig.guard();
+        set_ahead(&rig, 0);
+        rig.machine.boots += boots;
+        rig.restart();
+        assert_eq!(rig.digest().map(drop), Ok(()), "{ahead} {boots}");
+
+        // An hour later, a stamp that was an hour ahead looks new.
+        rig.guard();
+        lock(&rig.machine.time).0 += SignedDuration::from_hours(1);
+        *lock(&rig.machine.stamps_ahead) = SignedDuration::from_hours(1);
+        rig.machine.boots += boots;
+        rig.restart();
+        assert!(rig.digest().unwrap_err().contains("is older"));
+    }
+}

@@ -12,6 +12,8 @@ pub struct Machine {
     pub time: Arc<Mutex<(Timestamp, SignedDuration)>>,
     /// How much of that its boot clock has missed.
     pub paused: Arc<Mutex<Duration>>,
+    /// How far the clock that stamps files is ahead of the real one.
+    pub stamps_ahead: Arc<Mutex<SignedDuration>>,
     pub other: Option<Remote>,
     pub boots: u32,
     /// Where its areas take turns, if not with every other test's.
@@ -49,16 +51,17 @@ pub fn take_in(station: &Arc<StationRunner>) {
 impl Machine {
     pub fn start(&self, config: &Config) -> Process {
         let (time, paused) = (self.time.clone(), self.paused.clone());
-        let runs_since = self.runs_since;
+        let (runs_since, stamps_ahead) = (self.runs_since, self.stamps_ahead.clone());
         let clocks = move || {
             let (time, error) = *lock(&time);
-            let files = SystemTime::now();
+            let (files, ahead) = (SystemTime::now(), *lock(&stamps_ahead));
             let run = runs_since.and_then(|it| files.duration_since(it).ok());
             let time = time + run.unwrap_or_default();
             Now {
                 steady: time.as_duration().unsigned_abs() - *lock(&paused),
                 wall: time + error,
-                files,
+                files: files + ahead.max(SignedDuration::ZERO).unsigned_abs()
+                    - ahead.min(SignedDuration::ZERO).unsigned_abs(),
             }
         };
         let around = Surroundings {

@@ -134,6 +134,7 @@ impl Rig {
         let machine = Machine {
             time,
             paused: Arc::default(),
+            stamps_ahead: Arc::default(),
             other: None,
             boots: 0,
             board: None,
@@ -189,7 +190,7 @@ impl Rig {
     }
 
     fn put_as(&self, name: &str, text: &str) {
-        self.keep(name.parse().unwrap(), text, SystemTime::now());
+        self.keep(name.parse().unwrap(), text, self.station.now().files);
         self.station.judge();
         finish(self.station.save_verdicts()).ok();
     }
