@@ -146,6 +146,11 @@ async fn serve_metrics(address: SocketAddr, station: Arc<StationRunner>) -> anyh
         registry.register(name, help, gauge.clone());
         (gauge, measure)
     });
+    let (proved, help) = (station.solver.proved.clone(), "Periods proved, by cause");
+    for cause in summariser::Cause::ALL {
+        proved.get_or_create(&[("cause", cause.name())]).inc_by(0);
+    }
+    registry.register("periods_proved", help, proved);
     let health = move || {
         let status = station.status.borrow();
         for (gauge, measure) in &gauges {

@@ -7,9 +7,10 @@
 
 use std::error::Error;
 use std::path::Path;
+use std::sync::Mutex;
 
 use certificate::{Accounts, Spool};
-use flexgate_summariser::{Run, Settings, WarmStart};
+use flexgate_summariser::{Cause, Run, Settings, WarmStart};
 use grid::{Area, Conditions, Day};
 use summary::Summary;
 
@@ -17,8 +18,24 @@ const PERIODS: usize = 96;
 const MOVE_PRICE: f64 = 10.0;
 /// Two days' prices, by the hour.
 const SHAPES: [&[(f64, f64)]; 2] = [
-    &[(0., 70.), (4., 45.), (8., 190.), (13., 50.), (19., 240.), (24., 70.)],
-    &[(0., 85.), (6., 80.), (8., 100.), (11., -30.), (14., -70.), (17., 40.), (20., 210.), (24., 85.)],
+    &[
+        (0., 70.),
+        (4., 45.),
+        (8., 190.),
+        (13., 50.),
+        (19., 240.),
+        (24., 70.),
+    ],
+    &[
+        (0., 85.),
+        (6., 80.),
+        (8., 100.),
+        (11., -30.),
+        (14., -70.),
+        (17., 40.),
+        (20., 210.),
+        (24., 85.),
+    ],
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -32,7 +49,10 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 fn play(path: &Path, cycles: usize) -> Result<(), Box<dyn Error>> {
-    let name = path.file_name().ok_or("give area folders")?.to_string_lossy();
+    let name = path
+        .file_name()
+        .ok_or("give area folders")?
+        .to_string_lossy();
     let (area, mut warm) = (Area::read(path)?, WarmStart::default());
     let weather = std::fs::read(path.join(format!("../../weather/{name}-1.csv")))?;
     let updated = area.with_profiles(&weather)?;
@@ -45,12 +65,9 @@ fn play(path: &Path, cycles: usize) -> Result<(), Box<dyn Error>> {
     let mut earned = 0.0;
     for step in 0..cycles + 2 {
         let day = if step == 0 { &area } else { &updated }.day(&conditions)?;
-        let start_ms = processor_ms();
-        let run = Run::resuming(&day, Spool::default(), &(), &mut warm)?;
-        let pending = run.begin_full(&Settings::default(), &mut warm);
-        let (proved, causes) = (pending.open_periods(), "-");
-        let certified = pending.finish()?;
-        drop(run);
+        let (causes, start_ms) = (Mutex::<Vec<Cause>>::default(), processor_ms());
+        let certified = Run::resuming(&day, Spool::default(), &causes, &mut warm)?
+            .full(&Settings::default(), &mut warm)?;
         let (ms, summary) = (processor_ms() - start_ms, certified.summary());
         if step == 0 {
             continue;
@@ -61,14 +78,23 @@ fn play(path: &Path, cycles: usize) -> Result<(), Box<dyn Error>> {
             let (p, plan) = (setpoints[period][0], summary.periods[period].plan[0]);
             0.25 * (prices[period] * (against - p) - MOVE_PRICE * (p - plan).abs())
         };
-        let value: f64 = (0..PERIODS).map(|it| gain(it, summary.periods[it].plan[0])).sum();
+        let value: f64 = (0..PERIODS)
+            .map(|it| gain(it, summary.periods[it].plan[0]))
+            .sum();
         // What it has earned, and what it now expects to.
-        let rolling = earned + (0..PERIODS).map(|it| gain(it, plans[step - 1 + it])).sum::<f64>();
+        let rolling = earned
+            + (0..PERIODS)
+                .map(|it| gain(it, plans[step - 1 + it]))
+                .sum::<f64>();
         earned += gain(0, plans[step - 1]);
         let [size, spread] = [1.0, 1.0 / PERIODS as f64].map(|share| mean_area(summary, share));
         let mut errors = Vec::from_iter(summary.periods.iter().map(|it| it.error_mva));
         let first_error = errors[0];
         errors.sort_by(f64::total_cmp);
+        let causes = causes.into_inner()?;
+        let count = |cause: Cause| causes.iter().filter(|it| **it == cause).count();
+        let counts = Cause::ALL.map(|it| format!("{}={}", it.name(), count(it)));
+        let (proved, causes) = (causes.len(), counts.join(","));
         println!(
             "{name} {step} {ms:.2} {proved} {size:.4} {spread:.4} {:.5} {first_error:.5} {value:.2} {rolling:.2} {causes}",
             errors[PERIODS / 2],
@@ -109,7 +135,10 @@ fn prices(day: &Day, shape: &[(f64, f64)]) -> Vec<f64> {
 
 /// The best series at these prices.
 fn trade(summary: &Summary, prices: &[f64]) -> Option<Vec<Vec<f64>>> {
-    let (mut rows, width) = (linear::Rows::default(), summary.periods[0].columns.len() + 1);
+    let (mut rows, width) = (
+        linear::Rows::default(),
+        summary.periods[0].columns.len() + 1,
+    );
     let mut costs = vec![0.0; width * PERIODS];
     for (index, period) in summary.periods.iter().enumerate() {
         let (first, moved) = (index * width, index * width + width - 1);
@@ -124,8 +153,16 @@ fn trade(summary: &Summary, prices: &[f64]) -> Option<Vec<Vec<f64>>> {
     }
     for link in &summary.links {
         let terms = link.terms.iter();
-        rows.push(terms.map(|&(period, column, weight)| (period * width + column, weight)), link.max);
+        rows.push(
+            terms.map(|&(period, column, weight)| (period * width + column, weight)),
+            link.max,
+        );
     }
     let point = rows.minimise(&costs, 1e-6)?;
-    Some(point.chunks(width).map(|it| it[..width - 1].to_vec()).collect())
+    Some(
+        point
+            .chunks(width)
+            .map(|it| it[..width - 1].to_vec())
+            .collect(),
+    )
 }

@@ -4,7 +4,7 @@ use certificate::{Certified, Frame, ProvenPeriod, Rejected};
 use summary::Quality;
 
 use crate::walk::Job;
-use crate::{Error, Run, Settings, WarmStart, allowances};
+use crate::{Cause, Error, Run, Settings, WarmStart, allowances};
 
 /// A full summary whose open periods are still to be proved.
 pub struct Pending<'a> {
@@ -15,6 +15,8 @@ pub struct Pending<'a> {
     /// The rings' levels of energy use.
     levels: allowances::Levels,
     open: Vec<usize>,
+    /// Why each of those is.
+    causes: Vec<Cause>,
 }
 
 impl Run<'_> {
@@ -29,7 +31,9 @@ impl Run<'_> {
         settings: &Settings,
         warm: &mut WarmStart,
     ) -> Result<Certified, Error> {
-        self.begin_full(settings, warm).prove()
+        let mut pending = self.begin_full(settings, warm);
+        pending.causes.fill(Cause::Retry);
+        pending.prove()
     }
 
     /// The quick first step of [`Self::full`], which moves `warm` on to this day.
@@ -37,12 +41,13 @@ impl Run<'_> {
         let mut frames = self.frames.clone();
         let mut levels = allowances::levels(self.day, &frames);
         allowances::rescale(&mut frames, &mut levels);
-        warm.carry(self, settings.tolerance, &mut frames);
+        let causes = warm.carry(self, settings.tolerance, &mut frames);
         let open = (0..self.day.periods).filter(|&period| warm.periods[period].is_none());
         Pending {
             run: self,
             settings: *settings,
             open: open.collect(),
+            causes,
             warm,
             frames,
             levels,
@@ -70,6 +75,7 @@ impl Pending<'_> {
     fn prove(&mut self) -> Result<Certified, Error> {
         let (run, warm) = (self.run, &mut *self.warm);
         run.meter.finish(run.day.periods - self.open.len())?;
+        self.causes.iter().for_each(|&it| run.meter.proves(it));
         let job = Job {
             run,
             tolerance: self.settings.tolerance,

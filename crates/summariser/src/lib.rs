@@ -12,6 +12,7 @@ mod allowances;
 mod attempt;
 mod baseline;
 mod borrowed;
+mod cause;
 mod centres;
 mod classes;
 mod coarse;
@@ -48,6 +49,7 @@ use certificate::{Certified, Spool};
 use grid::Day;
 use summary::Quality;
 
+pub use cause::Cause;
 pub use error::Error;
 pub use full::Pending;
 pub use hold::{Held, hold, hold_on_forecast, hold_quickly, hold_singly};

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
-use crate::Error;
+use crate::{Cause, Error};
 
 /// Hears from every worker thread, several times a period. It may sleep, or end the work.
 pub trait Progress: Sync {
@@ -20,6 +20,9 @@ pub trait Progress: Sync {
 
     /// Hears of work that has been done. Unlike the time, its sum is the same on any machine.
     fn count(&self, _work: Work) {}
+
+    /// Hears why, for each period that a full summary sets out to prove.
+    fn proves(&self, _cause: Cause) {}
 }
 
 /// What a summary's time mostly goes on.
@@ -47,6 +50,18 @@ impl Progress for Mutex<Work> {
 impl<F: Fn(usize, usize) -> ControlFlow<()> + Sync> Progress for F {
     fn step(&self, periods_done: usize, periods: usize) -> ControlFlow<()> {
         self(periods_done, periods)
+    }
+}
+
+/// Lists the causes, and never ends the work.
+impl Progress for Mutex<Vec<Cause>> {
+    fn step(&self, _: usize, _: usize) -> ControlFlow<()> {
+        ControlFlow::Continue(())
+    }
+
+    fn proves(&self, cause: Cause) {
+        let mut causes = self.lock().unwrap_or_else(PoisonError::into_inner);
+        causes.push(cause);
     }
 }
 
@@ -103,6 +118,10 @@ impl<'a> Meter<'a> {
 
     pub fn count(&self, steps: usize, proofs: usize) {
         self.progress.count(Work { steps, proofs });
+    }
+
+    pub fn proves(&self, cause: Cause) {
+        self.progress.proves(cause);
     }
 
     pub fn finish(&self, periods: usize) -> Result<(), Error> {

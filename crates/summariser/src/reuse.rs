@@ -12,7 +12,7 @@ use jiff::{SignedDuration, Timestamp};
 use crate::allowances::Portions;
 use crate::centres::Known;
 use crate::walk::{Ending, LONGEST_STEP, Trail};
-use crate::{Error, Run};
+use crate::{Cause, Error, Run};
 
 /// An old period is kept while it offers this share of the energy that a fresh one would.
 const ENOUGH: f64 = 0.88;
@@ -85,14 +85,22 @@ impl WarmStart {
 
     /// Moves to a day, and forgets each period that doesn't hold there or would waste energy.
     /// Where any is left, `frames` get its patterns, which all periods must share.
-    pub(crate) fn carry(&mut self, run: &Run, tolerance: f64, frames: &mut [Frame]) {
+    /// Returns the cause of each period that is left open.
+    pub(crate) fn carry(&mut self, run: &Run, tolerance: f64, frames: &mut [Frame]) -> Vec<Cause> {
         let (day, checker) = (run.day, &run.checker);
         let shift = self.shift(day).filter(|_| tolerance == self.tolerance);
         let keep = |(period, fresh): (usize, &Frame)| {
-            let old = self.periods.get(period + shift?)?.as_ref()?;
-            is_as_good(old.frame(), fresh, &run.portions).then(|| checker.carry(period, old))?
+            let old = shift.and_then(|shift| self.periods.get(period + shift)?.as_ref());
+            let old = old.ok_or(Cause::New)?;
+            if !checker.proof_holds(period, old) {
+                return Err(Cause::Input);
+            }
+            compare(old.frame(), fresh, &run.portions)?;
+            checker.carry(period, old).ok_or(Cause::Lost)
         };
-        let periods: Vec<_> = frames.iter().enumerate().map(keep).collect();
+        let kept: Vec<_> = frames.iter().enumerate().map(keep).collect();
+        let causes = Vec::from_iter(kept.iter().filter_map(|it| it.as_ref().err().copied()));
+        let periods = Vec::from_iter(kept.into_iter().map(Result::ok));
         if let Some(kept) = periods.iter().flatten().next() {
             for frame in &mut *frames {
                 frame.patterns.clone_from(&kept.frame().patterns);
@@ -116,6 +124,7 @@ impl WarmStart {
         self.centres = known.map(|period| run.known(period)).collect();
         self.levelling.clone_from(&run.levelling);
         (self.start, self.tolerance, self.periods) = (day.start, tolerance, periods);
+        causes
     }
 
     /// How many periods later a day starts, if the last run is of any use to it.
@@ -125,20 +134,27 @@ impl WarmStart {
     }
 }
 
-fn is_as_good(old: &Frame, fresh: &Frame, portions: &Portions) -> bool {
-    let patterns = old.patterns.iter().zip(&*fresh.patterns);
-    (&old.baseline, &old.play) == (&fresh.baseline, &fresh.play)
-        && (0..2).all(|side| {
-            offered(
-                old.allowances(side),
-                fresh.allowances(side),
-                &portions[side],
-            ) >= ENOUGH
-        })
-        && old.patterns.len() == fresh.patterns.len()
-        && patterns
-            .into_iter()
-            .all(|(old, fresh)| old == fresh || offered(old, fresh, &[]) >= ALIKE)
+/// Fails unless the old frame is about as good as the fresh one.
+fn compare(old: &Frame, fresh: &Frame, portions: &Portions) -> Result<(), Cause> {
+    let mut patterns = old.patterns.iter().zip(&*fresh.patterns);
+    let is_short = |side: usize| {
+        offered(
+            old.allowances(side),
+            fresh.allowances(side),
+            &portions[side],
+        ) < ENOUGH
+    };
+    if old.patterns.len() != fresh.patterns.len()
+        || patterns.any(|(old, fresh)| old != fresh && offered(old, fresh, &[]) < ALIKE)
+    {
+        Err(Cause::Classes)
+    } else if (&old.baseline, &old.play) != (&fresh.baseline, &fresh.play) {
+        Err(Cause::Baseline)
+    } else if is_short(0) || is_short(1) {
+        Err(Cause::Allowances)
+    } else {
+        Ok(())
+    }
 }
 
 /// The share of the fresh allowances that the old ones offer, once the links have scaled them to

@@ -131,7 +131,7 @@ pub struct StationRunner {
     is_stopped: Mutex<bool>,
     /// Held while a gateway's readings are copied to the input folder.
     copying_samples: Mutex<()>,
-    solver: Arc<Solver>,
+    pub(crate) solver: Arc<Solver>,
     /// The day that the agent was given last, and when its gate is due.
     studied: watch::Sender<Option<(Case, Option<jiff::Timestamp>)>>,
     meter_log: Arc<MeterLog>,

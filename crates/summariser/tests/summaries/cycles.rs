@@ -1,8 +1,10 @@
 //! From one cycle to the next: reusing periods, and verifying against an area that has changed.
 
+use std::sync::Mutex;
+
 use certificate::{Certified, Spool};
 use dispatcher::{complete, dispatch, verify};
-use flexgate_summariser::{Run, Settings, WarmStart, summarise};
+use flexgate_summariser::{Cause, Run, Settings, WarmStart, summarise};
 use grid::{Area, Complex, Conditions, Day};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -114,7 +116,9 @@ fn a_summary_covers_a_reading_only_if_its_links_still_keep_every_store() {
 #[test]
 fn a_new_forecast_keeps_only_the_periods_that_it_leaves_alone() {
     let mut warm = WarmStart::default();
-    let mut summarise = |day: &Day| summarise(day, &Settings::default(), &mut warm, &()).unwrap();
+    let causes = Mutex::<Vec<Cause>>::default();
+    let mut summarise =
+        |day: &Day| summarise(day, &Settings::default(), &mut warm, &causes).unwrap();
     let mut files = feeder::files(&[SOLAR, BATTERY]);
     let first = summarise(&feeder::day_of(&files));
     files.profiles = String::from_utf8(files.profiles)
@@ -128,6 +132,8 @@ fn a_new_forecast_keeps_only_the_periods_that_it_leaves_alone() {
         first.summary().periods[*period].facets != second.summary().periods[*period].facets
     };
     assert_eq!((0..PERIODS).filter(differs).collect::<Vec<_>>(), [8]);
+    let expected = [&[Cause::New; PERIODS][..], &[Cause::Input]].concat();
+    assert_eq!(causes.into_inner().unwrap(), expected);
 }
 
 #[test]

@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 use agent::Proof;
 use anyhow::ensure;
 use certificate::{Certified, Evidence, Spool};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use proofs::archive::{self, Origin, PAGES, PrivateProof};
 use station::search::Case;
 use station::{Config, inputs};
@@ -50,6 +52,8 @@ pub struct Solver {
     pub pages: PathBuf,
     pub board: Board,
     pub packs: Pages,
+    /// The periods that its full summaries have set out to prove, by cause.
+    pub proved: Family<[(&'static str, &'static str); 1], Counter>,
     /// The last coarse summary's, which keeps its pages while its proof is on the way to the disk.
     coarse: Mutex<Option<Evidence>>,
     cover: Mutex<Option<Cover>>,
@@ -82,6 +86,7 @@ impl Solver {
             },
             has_threads,
             packs: Pages::new(&config.state),
+            proved: Family::default(),
             coarse: Mutex::default(),
             cover: Mutex::default(),
             quota_budget: Mutex::default(),
@@ -137,7 +142,14 @@ impl Solver {
             let attempt = |coarse| {
                 let claim = solver.board.claim(effort.time_left());
                 let pace = Pace::new(claim, effort, outlook, &is_abandoned);
-                let full = solver.solve(&case, &pace, coarse)?;
+                let full = solver.solve(&case, &pace, coarse);
+                for cause in lock(&pace.causes).iter() {
+                    solver
+                        .proved
+                        .get_or_create(&[("cause", cause.name())])
+                        .inc();
+                }
+                let full = full?;
                 // Waiting for the disk takes no turn.
                 drop(pace);
                 ensure!(!is_abandoned(), Error::Cancelled);

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use station::Urgency;
-use summariser::Error;
+use summariser::{Cause, Error};
 
 use super::effort::Effort;
 use crate::runner::lock;
@@ -69,6 +69,8 @@ pub struct Pace<'a> {
     asked: Instant,
     is_abandoned: &'a (dyn Fn() -> bool + Sync),
     pub effort: Mutex<Effort>,
+    /// Why each period was proved.
+    pub causes: Mutex<Vec<Cause>>,
     /// How many threads share the full summary.
     threads: AtomicUsize,
     is_refining: AtomicBool,
@@ -89,6 +91,7 @@ impl<'a> Pace<'a> {
             asked: Instant::now(),
             is_abandoned,
             effort: effort.into(),
+            causes: Mutex::default(),
             threads: outlook.threads.unwrap_or(1).into(),
             is_refining: false.into(),
             is_over: false.into(),
@@ -203,6 +206,10 @@ impl summariser::Progress for Pace<'_> {
             Ok(()) => ControlFlow::Continue(()),
             Err(_) => ControlFlow::Break(()),
         }
+    }
+
+    fn proves(&self, cause: Cause) {
+        lock(&self.causes).push(cause);
     }
 
     fn rest(&self) {
