@@ -66,11 +66,11 @@ The made-up meter readings left out the batteries and any losses, and some areas
 
 A second run let the clock close the first gate, and all twelve results passed. Its next two gates had no fallback. Its outputs were not put through pandapower.
 
-### The fallback, which is unexplained
+### The fallback
 
 `urban--2` saved a full summary on its new forecast 87 ms before the second gate, which closed "with 0 areas on fallback". The schedule had it on fallback all the same, with no alarm, finding or line in a log.
 Its fallback passed verification, and it was scheduled again at the next gate.
-It was then still mending the first cycle's outputs for the new forecast, and 2 ms before the gate it logged that a store's energy ended them early. The registry's timeline shows that it withdrew the summary 20 ms after the gate, since its input had changed. The mended outputs probably moved its stores' projected charge. This has no script yet.
+It was then still mending the first cycle's outputs for the new forecast, and 2 ms before the gate it logged that a store's energy ended them early. The registry's timeline shows that it withdrew the summary 20 ms after the gate, since its input had changed. The mended outputs probably moved its stores' projected charge. [That cause](bugs/later-periods-move-first-outputs.md) was later reproduced and fixed.
 
 ## The scripts of earlier finds
 

@@ -162,7 +162,7 @@ pub struct Search {
     pub rest: Rest,
     /// Whether to go on past the first period.
     pub is_whole: bool,
-    /// These stay if none are better or, if they `must_stay`, whenever they are right.
+    /// These stay whenever they are right. If they `must_stay`, so do their plain outputs.
     pub standing: Option<First>,
     pub must_stay: bool,
     /// What an earlier process left, which counts as standing if nothing else does.
@@ -277,7 +277,8 @@ impl Search {
         let known = carried.outputs.clone();
         let (blend, mut found) = split(carried);
         let again = || self.standing.as_ref()?.again(day, exchange);
-        if let Some(blend) = blend.as_ref().filter(|_| self.must_stay || !self.is_whole)
+        // The next summary rests on where these leave the stores, so they stay for as long as they are right.
+        if let Some(blend) = &blend
             && let Some(first) = again()
         {
             let apart = |it: &Store| {

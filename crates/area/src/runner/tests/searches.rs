@@ -250,3 +250,20 @@ fn work_at_leisure_gives_its_core_to_a_summary_at_its_next_pause() {
     });
     assert_eq!((done, paused), (None, Some(ControlFlow::Break(()))));
 }
+
+/// It runs after the next summary, which rests on where the first period leaves the stores.
+#[tokio::test]
+async fn a_search_for_later_periods_leaves_right_first_outputs_and_so_the_next_summary_alone() {
+    let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+    let schedule = plant.series(&[0.5; 4]).await;
+    assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+    plant.rig.hold_up_searches();
+    plant.mwh[0] = 0.15;
+    plant.read();
+    plant.rig.guard();
+    let (searches, before) = (plant.rig.held_up_searches(), plant.study().digest);
+    assert_eq!(kinds(&searches), [(0, Urgency::Outlook, true)]);
+    assert_eq!(plant.rig.finish(searches), None);
+    assert_eq!(plant.study().digest, before);
+    assert_eq!(plant.rig.told("devices.csv", "a").len(), 4);
+}
