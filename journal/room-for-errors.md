@@ -64,6 +64,21 @@ So the room costs next to nothing there, and doubles the solve where it binds. N
 Two things went wrong first, and both because the plans couldn't keep the room. Their prices were then penalties, so stored energy was valued at the dearest price, and the schedule hoarded it and seemed up to 1.9% cheaper. Later solves now keep the first one's worth.
 The plans also seemed cheaper than the schedule, which hid all savings. They now cost at least what they did in the first solve.
 
+## Headroom
+
+Margins first counted on [generators that had no headroom](bugs/room-counts-on-full-plant.md). Now each gives its share only as far as its limit. That makes a margin depend on the dispatch, which depends on the margins.
+
+| option | verdict |
+| --- | --- |
+| Keep a reserve on each generator for its share | It needs no foresight, but holds back every cheap plant and runs every peaker, even where no line is full. Not built |
+| Room for any set of responders | Each plant's own transformer would need room for the nation's miss. Not built |
+| Add the largest flow that the lack of headroom moves | It doubles the margin of a line between two regions, whose worst misses cancel in the total. It serves as a second bound |
+| Sum every bus's share again for each dispatch | Exact, but that is branches times buses times periods, several times a solve |
+| **Bound the sums by convexity** | The lack of headroom adds one number to all of a branch's shares. Four more sums, taken once, then give the margin for any dispatch in six solves of one factor. It is exact for a radial line |
+
+The first margins are for the plans' dispatch, with a tenth added to what headroom moves. On the generated fleet of 380 small areas, the schedule's own headroom then left three branches short by up to 0.33% of their ratings, and the day was solved twice.
+That is far within the margins' own allowance of a tenth, so half of that may now be used up before it counts. The day costs 0.11% more than with no regard to headroom, and saves as much.
+
 ## Not covered
 
-Margins count on [generators that have no headroom](bugs/room-counts-on-full-plant.md). Voltages get no room after a contingency, nor for a generator that runs out of Q. Angles and generators' reserves get none. Neither `check` nor the verifier proves a summary's `miss` again, though its digest covers it. Shares are those of the idle grid, plus a tenth.
+Headroom is that of the intact grid, and ramps don't limit it. Voltages get no room after a contingency, nor for a generator that runs out of Q. Angles and generators' reserves get none. Neither `check` nor the verifier proves a summary's `miss` again, though its digest covers it. Shares are those of the idle grid, plus a tenth.

@@ -128,7 +128,7 @@ impl Answer {
         };
         let security = report(day, &best, haste);
         let higher_limits = worth_of_higher_limits(day, &best, &found.bound.transfer_prices, haste);
-        let shortages = shortages(day, &best);
+        let (shortages, unforeseen) = shortages(day, &best);
         let guards = best.for_guards();
         let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
         // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.
@@ -187,6 +187,7 @@ impl Answer {
             security,
             shortages: worst_by_branch(shortages.clone()),
             every_shortage: shortages,
+            unforeseen,
             voltage_shortages: Vec::new(),
             doubtful_areas: found.doubtful_areas,
             is_search_put_off,

@@ -13,7 +13,7 @@ use crate::crew::Crew;
 use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
 use crate::incumbent::Incumbent;
-use crate::margin::{Margins, Voltages, margins, price_plans, where_harmless};
+use crate::margin::{Foresight, Margins, Voltages, price_plans, where_harmless};
 use crate::network::{CLEAR_SHARE, GridIterate, Saved, reference_prices, weighed};
 use crate::ramp::Warm;
 use crate::search::search;
@@ -74,8 +74,10 @@ pub fn optimise_from(
     haste: Hurry,
 ) -> Outcome {
     let threads = useful_threads(grid, areas).min(most_threads);
-    let margins = Crew::with(threads, |crew| margins(crew, grid, rules, outlooks, areas));
     let given = (grid, rules);
+    let foresight = Crew::with(threads, |crew| {
+        Foresight::new(crew, given, outlooks, areas, haste)
+    });
     let voltages = Voltages {
         given,
         outlooks,
@@ -83,13 +85,15 @@ pub fn optimise_from(
         threads,
     };
     let mut outcome = voltages.with_room(haste, |rooms, worths, haste| {
-        where_harmless(given, margins.clone(), haste, |margins, effort, haste| {
-            let each = margins.iter().enumerate();
-            let margins =
-                Vec::from_iter(each.map(|(at, it)| it.with_voltages(rooms.get(at), worths)));
-            with_fresh_limits(grid, rules, haste, |rules| {
-                let day = (outlooks, &margins[..]);
-                optimise_as_taught(leads, grid, rules, day, areas, threads, (effort, haste))
+        foresight.with_margins(haste, |margins, haste| {
+            where_harmless(given, margins, haste, |margins, effort, haste| {
+                let each = margins.iter().enumerate();
+                let margins =
+                    Vec::from_iter(each.map(|(at, it)| it.with_voltages(rooms.get(at), worths)));
+                with_fresh_limits(grid, rules, haste, |rules| {
+                    let day = (outlooks, &margins[..]);
+                    optimise_as_taught(leads, grid, rules, day, areas, threads, (effort, haste))
+                })
             })
         })
     });

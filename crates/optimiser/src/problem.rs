@@ -1,12 +1,14 @@
 //! What the optimiser is given, and what it gives back.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use grid::Complex;
 pub use summary::Prices;
 use summary::{Costs, Miss, Security, Shortage, Violation, VoltageShortage};
 
+use crate::margin::Margin;
 use crate::{AreaSet, Bus, GridState, Violations};
 
 /// What a schedule must keep to, besides each period's own limits. Rows count from 0.
@@ -150,6 +152,8 @@ pub struct Outcome {
     pub shortages: Vec<Shortage>,
     /// Those of every period and contingency.
     pub(crate) every_shortage: Vec<Shortage>,
+    /// What each period's branches need, if one of those is owed to headroom that wasn't foreseen.
+    pub(crate) unforeseen: Vec<Arc<[Margin]>>,
     /// The worst for each bus's voltage.
     pub voltage_shortages: Vec<VoltageShortage>,
     /// The areas whose sets gave the solve trouble. If it failed, they are the likeliest cause.

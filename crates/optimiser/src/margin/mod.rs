@@ -3,12 +3,15 @@
 //! A margin has an overload's ordinary penalty, but entering it is no violation, and it [gives way](give_way) to real limits.
 //! Where it is entered or given up, the schedule names a [shortage]. Each [voltage] keeps room too.
 
+mod foresight;
 mod give_way;
+mod headroom;
 mod plans;
 mod shortage;
 mod sums;
 mod voltage;
 
+pub use foresight::Foresight;
 pub use give_way::where_harmless;
 pub use plans::{price_plans, true_cost};
 pub use shortage::{shortages, worst_by_branch};
@@ -19,18 +22,21 @@ use std::sync::Arc;
 
 use grid::Complex;
 
+use self::headroom::Misses;
 use crate::outage::{Pair, apply};
 use crate::transmission::Branch;
 use crate::{GridState, Transmission};
 
 /// No margin takes more than this share of a rating or a range, since a limit needs an inside.
 const MOST_SHARE: f64 = 0.9;
+/// A solve keeps this multiple of a need that changes a little with the schedule.
+const SLACK: f64 = 1.1;
 /// On a large grid, a trip is taken to multiply a branch's margin by this at most, until it has a guard.
 const MOST_RISE: f64 = 3.0;
 
 /// The disc of what misses may add to a power, in MVA. It is off centre where they mostly go one way,
 /// so a branch that the sun fills keeps no room for less sun.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Margin {
     pub shift: Complex,
     pub spread: f64,
@@ -68,6 +74,20 @@ impl Margin {
         }
     }
 
+    /// The disc that holds it as it moves so many MW down, and up.
+    fn swept(self, [down, up]: [f64; 2]) -> Self {
+        Self {
+            shift: self.shift + 0.5 * (up - down),
+            spread: self.spread + 0.5 * (up + down),
+        }
+    }
+
+    /// How far another has been [swept](Self::swept) beyond it.
+    fn short_of(self, other: Self) -> [f64; 2] {
+        let (shift, spread) = (other.shift.re - self.shift.re, other.spread - self.spread);
+        [spread - shift, spread + shift].map(|it| it.max(0.0))
+    }
+
     /// As much of it as a solve keeps within this rating.
     pub fn capped(self, rating: f64) -> Self {
         let share = (MOST_SHARE * rating / self.spread).min(1.0);
@@ -90,6 +110,8 @@ impl std::iter::Sum for Margin {
 /// One period's, by each branch's place. An empty list is none.
 #[derive(Clone, Default)]
 pub struct Margins {
+    misses: Arc<Misses>,
+    /// For the dispatches that were foreseen.
     needed: Arc<[Margin]>,
     /// The same, less those that have given way.
     kept: Arc<[Margin]>,
@@ -132,8 +154,26 @@ impl Margins {
 
     pub fn given_up(&self) -> Self {
         Self {
+            misses: self.misses.clone(),
             needed: self.needed.clone(),
             ..Self::default()
+        }
+    }
+
+    /// Room that was kept stays, so that solves don't take turns.
+    fn widened(&self, needs: &[Margin]) -> Self {
+        let each = self.needed.iter().zip(needs).zip(&self.misses.branches);
+        let each = each.map(|((own, need), it)| {
+            let wanted = it
+                .margin
+                .swept(it.margin.short_of(*need).map(|mw| SLACK * mw));
+            own.swept(own.short_of(wanted))
+        });
+        let needed: Arc<[_]> = each.collect();
+        Self {
+            kept: needed.clone(),
+            needed,
+            ..self.clone()
         }
     }
 

@@ -6,10 +6,12 @@
 //! each is always at an end of its range.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use grid::Complex;
 use summary::Miss;
 
+use super::headroom::{Exposure, Misses, Parts};
 use super::{Margin, Margins, stretch};
 use crate::crew::Crew;
 use crate::lanes::*;
@@ -36,9 +38,21 @@ struct Sums {
     squares: F64s,
 }
 
+/// What may be missed on a branch.
+#[derive(Clone)]
+struct OnBranch {
+    /// For each eight periods: the sums, and [`Exposure::signed`]'s four parts.
+    blocks: Vec<(Sums, [F64s; 4])>,
+    /// The least and the greatest share of any bus's P.
+    shares: [f64; 2],
+}
+
 /// Of a bus's miss on one branch.
 struct Share {
+    /// The bus's own generators may be at a limit, so here the others give it all.
     first_end: Pair,
+    /// Of its P, if they do take part.
+    plain: f64,
     /// The most for each MVA, at either end.
     size: f64,
     /// On an island where no generator responds there are no shares, so any branch may take the whole.
@@ -62,18 +76,41 @@ pub fn margins(
         let (outlook, blocks) = (&alike[alike.len() / 2], alike.len().div_ceil(LANES));
         let buses = by_bus(areas, all.len()..all.len() + alike.len());
         let is_fed = Vec::from_iter(grid.islands(outlook).iter().map(Option::is_some));
-        let mut branches = vec![vec![Sums::NONE; blocks]; grid.branches.len()];
-        for island in Topology::of_islands(grid, &outlook.branches_out, &is_fed, &[]) {
-            let point = Point::new((grid, &island), outlook, &rules.responses, &idle);
-            let live = Vec::from_iter(buses.iter().filter(|it| island.is_live[*it.0]));
-            add_island(crew, &point, &live, &mut branches);
+        let none = OnBranch {
+            blocks: vec![(Sums::NONE, [F64s::ZERO; 4]); blocks],
+            shares: [0.0; 2],
+        };
+        let mut branches = vec![none; grid.branches.len()];
+        let islands = Topology::of_islands(grid, &outlook.branches_out, &is_fed, &[]);
+        let on =
+            |island: &Topology| Vec::from_iter(buses.iter().filter(|it| island.is_live[*it.0]));
+        let (live, islands) = (
+            Vec::from_iter(islands.iter().map(on)),
+            Arc::<[_]>::from(islands),
+        );
+        for (island, live) in islands.iter().zip(&live) {
+            let point = Point::new((grid, island), outlook, &rules.responses, &idle);
+            add_island(crew, &point, live, &mut branches);
         }
         all.extend(crew.map(0..alike.len(), |period| {
-            let each = branches
-                .iter()
-                .map(|it| it[period / LANES].margin(period % LANES));
-            let needed = each.collect();
+            let (block, lane) = (period / LANES, period % LANES);
+            let total = |buses: &Vec<(_, &Vec<Sums>)>| {
+                let each = buses.iter().map(|it| it.1[block].parts(lane));
+                each.fold(Parts::default(), |sum, it| Parts {
+                    middle: sum.middle + it.middle,
+                    full: sum.full + it.full,
+                    loads: sum.loads + it.loads,
+                    squares: sum.squares + it.squares,
+                })
+            };
+            let misses = Misses {
+                branches: branches.iter().map(|it| it.exposure(block, lane)).collect(),
+                islands: islands.clone(),
+                totals: live.iter().map(total).collect(),
+            };
+            let needed = misses.branches.iter().map(|it| it.margin).collect();
             Margins {
+                misses: misses.into(),
                 kept: Clone::clone(&needed),
                 needed,
                 ..Margins::default()
@@ -87,23 +124,22 @@ fn add_island(
     crew: &Crew,
     point: &Point,
     buses: &[(&usize, &Vec<Sums>)],
-    branches: &mut [Vec<Sums>],
+    branches: &mut [OnBranch],
 ) {
     let shares = point.shares();
     for buses in buses.chunks(BUSES_AT_ONCE) {
         let shares = crew.map(buses, |it| {
-            Vec::from_iter(shares(*it.0).into_iter().map(Share::new))
+            let others = point.weight_of_others(*it.0);
+            Vec::from_iter(shares(*it.0).into_iter().map(|it| Share::new(it, others)))
         });
         crew.map(
             branches.chunks_mut(BRANCHES_AT_ONCE).enumerate(),
             |(chunk, branches)| {
                 let places = (chunk * BRANCHES_AT_ONCE..).zip(branches);
-                for (place, sums) in places.filter(|it| point.topology.is_closed[it.0]) {
+                for (place, own) in places.filter(|it| point.topology.is_closed[it.0]) {
                     dispatch!(simd => {
                         for ((_, at_bus), shares) in buses.iter().zip(&shares) {
-                            for (sum, at_bus) in sums.iter_mut().zip(*at_bus) {
-                                sum.add_share(simd, at_bus, &shares[place]);
-                            }
+                            own.add_share(simd, at_bus, &shares[place]);
                         }
                     });
                 }
@@ -141,18 +177,59 @@ impl Area<'_> {
     }
 }
 
+/// What the loads' errors come to, from their sum and that of their squares.
+pub(super) fn of_loads(sum: f64, squares: f64) -> f64 {
+    sum.min(DEVIATIONS * squares.sqrt())
+}
+
 impl Share {
-    fn new(ends: [Pair; 2]) -> Self {
+    /// Takes the part of the response that generators on other buses give.
+    fn new(plain: [Pair; 2], others: f64) -> Self {
+        let mw = if others > 1e-6 { others.recip() } else { 1.0 };
+        let ends = plain.map(|[p, q]| [p * mw, q]);
         let size = stretch(ends[0]).max(stretch(ends[1]));
         let takes_whole = !size.is_finite();
+        let [first_end, plain] = match takes_whole {
+            true => [Pair::default(); 2],
+            false => [ends[0], plain[0]],
+        };
         Self {
-            first_end: if takes_whole {
-                Pair::default()
-            } else {
-                ends[0]
-            },
+            first_end,
+            plain: plain[0].re,
             size: if takes_whole { 1.0 } else { size },
             takes_whole,
+        }
+    }
+}
+
+impl OnBranch {
+    #[inline(always)]
+    fn add_share<S: Simd>(&mut self, simd: S, at_bus: &[Sums], share: &Share) {
+        let [least, most] = self.shares;
+        self.shares = [least.min(share.plain), most.max(share.plain)];
+        for ((sums, signed), at_bus) in self.blocks.iter_mut().zip(at_bus) {
+            sums.add_share(simd, at_bus, share);
+            let full = at_bus.half.re.load(simd) + at_bus.tolerance.load(simd);
+            signed[0].accumulate(at_bus.middle.re.load(simd) * share.plain);
+            signed[1].accumulate(full * share.plain);
+            signed[2].accumulate(at_bus.loads.load(simd) * share.plain);
+            signed[3].accumulate(at_bus.squares.load(simd) * share.plain);
+        }
+    }
+
+    fn exposure(&self, block: usize, lane: usize) -> Exposure {
+        let (sums, signed) = &self.blocks[block];
+        let [middle, full, loads, squares] = signed.map(|it| it.0[lane]);
+        Exposure {
+            margin: sums.margin(lane),
+            sizes: sums.parts(lane),
+            signed: Parts {
+                middle,
+                full,
+                loads,
+                squares,
+            },
+            shares: self.shares,
         }
     }
 }
@@ -202,8 +279,17 @@ impl Sums {
         (self.squares).store(self.squares.load(simd) + at_bus.squares.load(simd) * (size * size));
     }
 
+    fn parts(&self, lane: usize) -> Parts {
+        Parts {
+            middle: self.middle.re.0[lane],
+            full: self.half.re.0[lane] + self.tolerance.0[lane],
+            loads: self.loads.0[lane],
+            squares: self.squares.0[lane],
+        }
+    }
+
     fn margin(&self, lane: usize) -> Margin {
-        let loads = self.loads.0[lane].min(DEVIATIONS * self.squares.0[lane].sqrt());
+        let loads = of_loads(self.loads.0[lane], self.squares.0[lane]);
         let weather = self.half.lane(lane).norm_sqr().sqrt();
         Margin {
             shift: ALLOWANCE * self.middle.lane(lane),

@@ -8,43 +8,55 @@ use super::{Pair, Point, apply};
 impl Point<'_> {
     /// Gives each bus's fall in per unit if these buses draw so much more.
     pub fn voltage_falls(&self) -> impl Fn(&mut dyn Iterator<Item = (usize, Complex)>) -> Vec<f64> {
-        let factor = Factor::new(self.grid, &self.equations, &self.powers);
+        let falls = self.falls();
         let sizes = Vec::from_iter(self.voltages.iter().map(|it| it.norm()));
+        move |drawn| Vec::from_iter(falls(drawn).iter().zip(&sizes).map(|(x, size)| x.im * size))
+    }
+
+    /// Gives the MW that enter each branch's first end if these buses draw so much more.
+    pub fn flow_rises(&self) -> impl Fn(&mut dyn Iterator<Item = (usize, Complex)>) -> Vec<f64> {
+        let falls = self.falls();
         move |drawn| {
-            let mut x = vec![Complex::ZERO; sizes.len()];
-            for (bus, power) in drawn {
-                x[bus] = Complex::new(power.re, power.im * f64::from(!self.equations.is_held[bus]));
-            }
-            factor.solve(self.grid, &mut x);
-            Vec::from_iter(x.iter().zip(&sizes).map(|(x, size)| x.im * size))
+            let x = falls(drawn);
+            let each = (0..self.grid.branches.len()).map(|place| self.rise_at(place, 0, &x).re);
+            Vec::from_iter(each.map(|mw| if mw.is_finite() { mw } else { 0.0 }))
         }
     }
 
     /// Gives for a bus what one more MW, and one more Mvar, adds to each end of each branch.
     pub fn shares(&self) -> impl Fn(usize) -> Vec<[Pair; 2]> + Sync {
-        let (grid, equations) = (self.grid, &self.equations);
-        let factor = Factor::new(grid, equations, &self.powers);
+        let falls = self.falls();
         move |bus| {
-            // The bus's own generators may be at a limit, so the others give it all.
-            let others = 1.0 - equations.weights[bus];
-            let mw = if others > 1e-6 { others.recip() } else { 1.0 };
-            let mvar = f64::from(!equations.is_held[bus]);
-            let falls = [Complex::new(mw, 0.0), Complex::new(0.0, mvar)].map(|drawn| {
-                let mut x = vec![Complex::ZERO; self.voltages.len()];
-                x[bus] = drawn;
-                factor.solve(grid, &mut x);
-                x[factor.root].re = 0.0;
-                x
-            });
-            let branches = grid.branches.iter().zip(&self.powers.ends);
-            let each = branches.map(|(branch, ends)| {
-                [0, 1].map(|end| {
-                    let ([near, far], buses) = (ends[end].slopes(), branch.buses);
-                    (falls.each_ref())
-                        .map(|x| -apply(&near, x[buses[end]]) - apply(&far, x[buses[1 - end]]))
-                })
-            });
-            each.collect()
+            let falls = [Complex::ONE, Complex::I].map(|it| falls(&mut [(bus, it)].into_iter()));
+            let ends =
+                |place| [0, 1].map(|end| falls.each_ref().map(|x| self.rise_at(place, end, x)));
+            (0..self.grid.branches.len()).map(ends).collect()
         }
+    }
+
+    /// The part of the response that generators on other buses give.
+    pub fn weight_of_others(&self, bus: usize) -> f64 {
+        1.0 - self.equations.weights[bus]
+    }
+
+    /// Gives the fall in each bus's angle, and in its voltage as a share of it.
+    fn falls(&self) -> impl Fn(&mut dyn Iterator<Item = (usize, Complex)>) -> Vec<Complex> + Sync {
+        let factor = Factor::new(self.grid, &self.equations, &self.powers);
+        move |drawn| {
+            let mut x = vec![Complex::ZERO; self.voltages.len()];
+            for (bus, power) in drawn {
+                x[bus] +=
+                    Complex::new(power.re, power.im * f64::from(!self.equations.is_held[bus]));
+            }
+            factor.solve(self.grid, &mut x);
+            x[factor.root].re = 0.0;
+            x
+        }
+    }
+
+    fn rise_at(&self, place: usize, end: usize, falls: &[Complex]) -> Complex {
+        let [near, far] = self.powers.ends[place][end].slopes();
+        let buses = self.grid.branches[place].buses;
+        -apply(&near, falls[buses[end]]) - apply(&far, falls[buses[1 - end]])
     }
 }

@@ -6,10 +6,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use grid::Complex;
 
 use super::check::{Checked, SECURE, check};
-use super::guard::{Guard, Key, Side, Subject};
+use super::guard::{Fit, Guard, Key, Side, Subject};
 use super::lesson::learn;
 use super::reserve::{NEED_SHARE, Room};
-use crate::margin::{Margin, Margins};
+use crate::margin::Margins;
 use crate::network::Model;
 use crate::outage::{Point, Sweep, Topology};
 use crate::{GridState, Hurry, Outlook, Rules, Transmission};
@@ -124,13 +124,13 @@ impl Watch {
             .collect()
     }
 
-    /// For each guard of a flow: its contingency, its branch's place, that flow, and what the areas' misses may add.
+    /// For each guard of a flow: its contingency, its branch's place, that flow, and its fit.
     pub fn guarded_flows(
         &self,
         model: &Model,
         outlook: &Outlook,
         state: &GridState,
-    ) -> Vec<(usize, usize, Complex, Margin)> {
+    ) -> Vec<(usize, usize, Complex, Fit)> {
         let islands = self.each(
             (model.grid, model.rules),
             outlook,
@@ -138,8 +138,7 @@ impl Watch {
             |_, point, learnt| {
                 Vec::from_iter(learnt.fitted.values().filter_map(|it| match it.key {
                     (contingency, Subject::Flow(place, _)) => {
-                        let margin = it.fit.margin(|place| learnt.margins.needed(place));
-                        Some((contingency, place, it.fit.at(point), margin))
+                        Some((contingency, place, it.fit.at(point), it.fit.clone()))
                     }
                     _ => None,
                 }))

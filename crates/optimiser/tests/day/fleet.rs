@@ -2,7 +2,7 @@
 
 use flexgate_optimiser::{
     Area, AreaSet, Haste, Hurry, Leads, Offer, Outcome, Outlook, Prices, Ramp, Rules, Transmission,
-    optimise_from,
+    optimise_from, schedule_roughly,
 };
 use grid::matpower::Case;
 use jiff::Timestamp;
@@ -98,17 +98,51 @@ impl Fleet {
     }
 
     pub fn solve_from(&self, leads: &Leads, threads: usize, haste: Hurry) -> Outcome {
+        self.solve_sets_from(&self.sets(), leads, threads, haste)
+    }
+
+    pub fn solve_roughly(&self) -> Outcome {
+        self.checked(&self.sets(), |grid, areas| {
+            let (leads, haste) = (&Leads::default(), &|| Haste::None);
+            schedule_roughly(leads, grid, &self.rules, &self.outlooks, areas, 2, haste)
+        })
+    }
+
+    pub fn sets(&self) -> Vec<AreaSet> {
         let summaries: Vec<_> = self.members.iter().map(|m| m.summary.clone()).collect();
-        let sets = AreaSet::prepare(&summaries).into_iter().map(Result::unwrap);
-        self.checked(&sets.collect::<Vec<_>>(), leads, threads, haste)
+        Vec::from_iter(AreaSet::prepare(&summaries).into_iter().map(Result::unwrap))
     }
 
     pub fn solve_sets(&self, sets: &[AreaSet], threads: usize, haste: Hurry) -> Outcome {
-        self.checked(sets, &Leads::default(), threads, haste)
+        self.solve_sets_from(sets, &Leads::default(), threads, haste)
+    }
+
+    fn solve_sets_from(
+        &self,
+        sets: &[AreaSet],
+        leads: &Leads,
+        threads: usize,
+        haste: Hurry,
+    ) -> Outcome {
+        self.checked(sets, |grid, areas| {
+            optimise_from(
+                leads,
+                grid,
+                &self.rules,
+                &self.outlooks,
+                areas,
+                threads,
+                haste,
+            )
+        })
     }
 
     /// Whatever else happens, every setpoint must lie in its set and the costs must be in order.
-    fn checked(&self, sets: &[AreaSet], leads: &Leads, threads: usize, haste: Hurry) -> Outcome {
+    fn checked(
+        &self,
+        sets: &[AreaSet],
+        solve: impl FnOnce(&Transmission, &[Area]) -> Outcome,
+    ) -> Outcome {
         let grid = Transmission::new("case", self.case.clone()).unwrap();
         let plan = |it: &Member| {
             it.summary
@@ -131,15 +165,7 @@ impl Fleet {
             },
         };
         let areas: Vec<_> = self.members.iter().enumerate().map(area).collect();
-        let outcome = optimise_from(
-            leads,
-            &grid,
-            &self.rules,
-            &self.outlooks,
-            &areas,
-            threads,
-            haste,
-        );
+        let outcome = solve(&grid, &areas);
         for (member, setpoints) in self.members.iter().zip(&outcome.setpoints) {
             if !self.is_held {
                 member.summary.contains(setpoints).unwrap();

@@ -141,19 +141,55 @@ fn the_bound_is_that_of_the_cheapest_schedule_with_room() {
     );
 }
 
-/// The line must carry ten elevenths of the miss, since the large plant beyond it can give no more.
-#[test]
-#[should_panic = "room-counts-on-full-plant"]
-fn a_plant_with_no_headroom_takes_up_no_miss() {
-    let mut fleet = behind_a_line(1, LESS_SUN);
+/// Beyond the line are also a plant of 1,000 MW at this price, and as much load. The peaker has 50 MW.
+fn with_a_large_plant(miss: Miss, price: f64) -> Fleet {
+    let mut fleet = behind_a_line(1, miss);
     let (mut bus, mut line) = (fleet.case.buses[1].clone(), fleet.case.branches[0].clone());
     (bus.id, bus.load) = (9, 1000.0.into());
     (line.from, line.to, line.rate_mva) = (1, 2, 0.0);
     fleet.case.buses.push(bus);
     fleet.case.branches.push(line);
     fleet.case.generators[1].p_max = 50.0;
-    fleet.case.generators.push(plant(2, 1000.0, 5.0));
+    fleet.case.generators.push(plant(2, 1000.0, price));
     fleet.rules.responses.clear();
-    let mva = loading_mva(&fleet) + 10.0 * 10.0 / 11.0;
-    assert!(mva <= 80.0, "room-counts-on-full-plant: {mva} MVA");
+    fleet
+}
+
+/// The line must carry ten elevenths of the miss, since the large plant beyond it can give no more.
+#[test]
+fn a_plant_with_no_headroom_takes_up_no_miss() {
+    let mut fleet = with_a_large_plant(LESS_SUN, 5.0);
+    assert_near(loading_mva(&fleet), 80.0 - 1.1 * 10.0 * 10.0 / 11.0, 0.4);
+    // If it alone should respond, the others must.
+    fleet.rules.responses = vec![0.0, 0.0, 1.0];
+    assert_near(loading_mva(&fleet), 80.0 - 1.1 * 10.0 * 10.0 / 11.0, 0.4);
+}
+
+#[test]
+fn a_plant_with_headroom_still_takes_its_share() {
+    let mut fleet = with_a_large_plant(LESS_SUN, 30.0);
+    fleet.case.buses[2].load = 500.0.into();
+    assert_near(loading_mva(&fleet), 80.0 - 1.1 * 10.0 * 500.0 / 1500.0, 0.2);
+}
+
+/// The plans are solved with no contingencies, and leave the large plant headroom. The guard takes that away.
+#[test]
+fn headroom_that_the_schedule_uses_up_is_not_counted_on() {
+    let mut fleet = with_a_large_plant(LESS_SUN, 30.0);
+    fleet.case.branches.push(fleet.case.branches[0].clone());
+    fleet.case.buses[2].load = 990.0.into();
+    fleet.rules.contingencies = vec![tripping(&[2], &[], &[])];
+    let mva = 2.0 * loading_mva(&fleet);
+    assert_near(mva, 80.0 - 1.1 * 10.0 * 10.0 / 11.0, 0.6);
+}
+
+/// The stopgap keeps no room, but must know what it lacks.
+#[test]
+fn a_stopgap_names_the_room_that_a_full_plant_takes_away() {
+    let outcome = with_a_large_plant(LESS_SUN, 5.0).solve_roughly();
+    assert_near(
+        outcome.shortages[0].loading_mva,
+        80.0 + 10.0 * 10.0 / 11.0,
+        0.6,
+    );
 }

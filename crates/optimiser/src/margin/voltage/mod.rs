@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use summary::{Miss, VoltageShortage};
 
+use super::SLACK;
 use super::give_way::{harmed_periods, is_clearly_more, worse};
 use crate::crew::Crew;
 use crate::{Area, Ending, Haste, Hurry, Outcome, Outlook, Rules, Transmission};
@@ -17,8 +18,6 @@ use crate::{Area, Ending, Haste, Hurry, Outcome, Outlook, Rules, Transmission};
 /// One period's room by bus, under its voltage and over it, in per unit. An empty list is none.
 pub type Room = Arc<[[f64; 2]]>;
 
-/// A solve keeps this multiple of the need, which changes a little with the schedule.
-const SLACK: f64 = 1.1;
 /// Passing a limit by less than this is rounding, in per unit.
 const ROUNDING_PU: f64 = 1e-4;
 /// The most further solves. A large grid has one fewer.

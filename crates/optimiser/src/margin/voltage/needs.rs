@@ -8,6 +8,7 @@ use grid::Complex;
 use summary::Miss;
 
 use crate::crew::Crew;
+use crate::margin::headroom::shortfalls;
 use crate::margin::sums::ALLOWANCE;
 use crate::outage::{Point, Topology};
 use crate::transmission::Conditions;
@@ -81,10 +82,16 @@ fn add_island(point: &Point, boxes: &[(&usize, &[Complex; 2])], needs: &mut [[f6
             }
         }
     }
+    // Generators at a limit leave their shares of the whole miss to others.
+    let [down, up] = [-1.0, 1.0].map(|sign| {
+        let mw = boxes.iter().map(|it| it.1[0].re + sign * it.1[1].re).sum();
+        falls(&mut shortfalls(point, mw).into_iter())
+    });
     for (bus, need) in needs.iter_mut().enumerate() {
         if point.topology.is_live[bus] {
-            *need = [middle[bus], -middle[bus]].map(|it| {
-                let pu = ALLOWANCE * (spread[bus] + it);
+            *need = [1.0, -1.0].map(|sign| {
+                let for_headroom = (sign * down[bus]).max(sign * up[bus]).max(0.0);
+                let pu = ALLOWANCE * (spread[bus] + sign * middle[bus] + for_headroom);
                 if pu.is_nan() {
                     0.0
                 } else {
