@@ -1,7 +1,5 @@
 # Keeping the gate under floods and thin links
 
-**This is built, and not yet part of the product.** It is in [`alternatives/overload.patch`](alternatives/overload.patch). No tester has tried it, the drills and the seeded simulation have not run on it, and its cost in an undisturbed cycle is unknown.
-
 ## The problem
 
 A model tester stopped the gate in three ways, with callers that kept within every limit and a healthy majority of replicas.

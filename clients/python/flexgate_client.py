@@ -34,6 +34,8 @@ class RegistryError(Exception):
     """A call failed. `failure` gives its kind, and the rule if the registry refused it."""
 
     def __init__(self, error: grpc.RpcError | OSError) -> None:
+        # How long a busy replica asks to be left alone.
+        self.retry_after_s = 0.0
         if isinstance(error, OSError):
             super().__init__(str(error))
             self.code: grpc.StatusCode = grpc.StatusCode.UNAVAILABLE
@@ -43,6 +45,7 @@ class RegistryError(Exception):
             super().__init__(error.details())
             self.code = error.code()
             metadata = dict(error.trailing_metadata() or ())
+            self.retry_after_s = int(metadata.get("grpc-retry-pushback-ms", 0)) / 1000
             self.failure = calls.Failure.FromString(metadata.get("grpc-status-details-bin", b""))
             if self.code == grpc.StatusCode.OUT_OF_RANGE:
                 self.failure.invalid = str(self)
@@ -102,7 +105,7 @@ class Client:
                     raise failed from None
                 if failed.code == grpc.StatusCode.DEADLINE_EXCEEDED:
                     attempt_s *= 2
-            time.sleep(0.05)
+                time.sleep(max(0.05, failed.retry_after_s * random.uniform(1, 1.5)))
 
     def overview(self) -> records.Overview:
         """The cycle, and every area that this identity may read."""

@@ -164,6 +164,18 @@ def test_a_doubt_outlasts_later_attempts(admin, monkeypatch, first, kind):
     assert raised.value.failure.WhichOneof("kind") == kind
 
 
+def test_a_busy_replica_is_given_the_pause_that_it_asks_for(admin, monkeypatch):
+    busy = Failed(unavailable="no room")
+    trailers = [*busy.trailing_metadata(), ("grpc-retry-pushback-ms", "1000")]
+    busy.trailing_metadata = lambda: trailers
+    monkeypatch.setattr(admin._channels, "get", Mock(side_effect=busy))
+    clock = Mock(monotonic=Mock(side_effect=[0, 1, 1000]))
+    monkeypatch.setattr("flexgate_client.time", clock)
+    with pytest.raises(RegistryError):
+        admin.overview()
+    assert 1 <= clock.sleep.call_args.args[0] <= 1.5
+
+
 def test_a_call_that_runs_out_of_time_still_leaves_its_replica(cluster, monkeypatch):
     with Client(cluster / "admin/config.toml", timeout_s=0) as client:
         get = Mock(side_effect=Failed())

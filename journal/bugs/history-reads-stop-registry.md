@@ -1,8 +1,6 @@
 # history-reads-stop-registry
 
-State: open. Rank 1.
-
-The fix and the tests below are in [a patch](../overload.md) that is not yet part of the product.
+State: fixed. Rank 1.
 
 - **Found by:** a model tester, with a script.
 - **How it showed:** 32 areas read their own history, within every limit. The gate closed 33 s late, after 14 elections.

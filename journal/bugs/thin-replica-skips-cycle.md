@@ -1,8 +1,6 @@
 # thin-replica-skips-cycle
 
-State: open. Rank 1.
-
-The fix and the tests below are in [a patch](../overload.md) that is not yet part of the product.
+State: fixed. Rank 1.
 
 - **Found by:** a model tester, with a script.
 - **How it showed:** Both schedulers called a follower whose link had thinned to 10 Mbit/s. The cycle was skipped, though two replicas were idle.

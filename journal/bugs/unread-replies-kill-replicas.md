@@ -1,8 +1,6 @@
 # unread-replies-kill-replicas
 
-State: open. Rank 1.
-
-The fix and the tests below are in [a patch](../overload.md) that is not yet part of the product.
+State: fixed. Rank 1.
 
 - **Found by:** a model tester, with a script.
 - **How it showed:** Six areas asked for their own summaries, and their downlink stalled. Every replica went from 60 MB to 2 GB, and aborted.

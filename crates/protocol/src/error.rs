@@ -1,10 +1,13 @@
 //! How a call can fail.
 
+use std::time::Duration;
+
 use ledger::{Refusal, Rule};
 
 use crate::Identity;
 
 const OVER_LIMIT: &str = "is over its limit of calls";
+const TRY_AGAIN: &str = "; try again in ";
 const UNKNOWN_CALL: &str = "there is no such call";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,6 +49,25 @@ impl Error {
 
     pub fn is_over_limit(&self) -> bool {
         matches!(self, Self::Unavailable(text) | Self::Unknown(text) if text.ends_with(OVER_LIMIT))
+    }
+
+    /// A replica's answer when it has no room for more of this `kind` of call.
+    pub fn busy(kind: &str, pause: Duration) -> Self {
+        let ms = pause.as_millis();
+        Self::Unavailable(format!(
+            "the replica has no room for more {kind}{TRY_AGAIN}{ms} ms"
+        ))
+    }
+
+    /// How long a busy replica asks to be left alone.
+    pub fn retry_after(&self) -> Option<Duration> {
+        let Self::Unavailable(text) = self else {
+            return None;
+        };
+        let (_, ms) = text.strip_suffix(" ms")?.rsplit_once(TRY_AGAIN)?;
+        ms.parse::<u16>()
+            .ok()
+            .map(|ms| Duration::from_millis(ms.into()))
     }
 
     pub fn unknown_call() -> Self {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use jiff::Timestamp;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -11,6 +12,12 @@ use crate::{Caller, Error, Expected, Release};
 
 /// A reply, and whose it is if a certificate has shown that.
 pub type Answer = (Bytes, Option<Arc<Caller>>);
+
+/// Memory that a call counts as using, until this is dropped.
+pub type Held = Box<dyn Send + Sync>;
+
+/// Takes the memory for a request of so many bytes, or turns it away.
+pub type RoomFor = Box<dyn FnOnce(usize) -> Result<Held, Error> + Send>;
 
 /// Makes one attempt at a call. It may hang; dropping the future abandons the attempt.
 pub trait Transport: Send + Sync + 'static {
@@ -111,6 +118,17 @@ pub trait Handler: Send + Sync + 'static {
         method: &'a str,
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>>;
+
+    /// The same, with what must be held until the reply has been sent.
+    fn handle_holding<'a>(
+        &'a self,
+        caller: &'a Caller,
+        method: &'a str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<(Bytes, Option<Held>), Error>> {
+        let reply = self.handle(caller, method, request);
+        reply.map_ok(|reply| (reply, None)).boxed()
+    }
 }
 
 /// Leave to send one request.
@@ -120,6 +138,8 @@ pub struct Admission {
     pub permit: Option<OwnedSemaphorePermit>,
     /// The body is left with its sender until this is ready. The turn is held while it arrives.
     pub turn: Option<BoxFuture<'static, Option<OwnedSemaphorePermit>>>,
+    /// Asked once the request has stated its length. The room is held until it is answered.
+    pub room: Option<RoomFor>,
 }
 
 impl Admission {
@@ -128,6 +148,7 @@ impl Admission {
             max_bytes,
             permit: None,
             turn: None,
+            room: None,
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flexgate_protocol::pki::{Authority, SERVER_NAME};
 use flexgate_protocol::{
-    Admission, Caller, Credentials, Error, Grpc, Handler, Revoked, Transport, metrics, serve,
+    Admission, Caller, Credentials, Error, Grpc, Handler, Held, Revoked, Transport, metrics, serve,
 };
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
@@ -38,6 +38,7 @@ impl Handler for Replica {
     fn admit(&self, _: &Caller, _: &str) -> Result<Admission, Error> {
         let permit = self.calls.clone().try_acquire_owned();
         Ok(Admission {
+            room: Some(Box::new(room_for)),
             permit: Some(permit.map_err(|_| Error::Unavailable("too many calls".into()))?),
             ..Admission::up_to(1000)
         })
@@ -45,6 +46,13 @@ impl Handler for Replica {
 
     fn handle<'a>(&'a self, _: &Caller, _: &str, _: Bytes) -> BoxFuture<'a, Result<Bytes, Error>> {
         async { Ok(vec![0; 1 << 20].into()) }.boxed()
+    }
+}
+
+fn room_for(bytes: usize) -> Result<Held, Error> {
+    match bytes {
+        0..=500 => Ok(Box::new(())),
+        _ => Err(Error::busy("uploads", Duration::from_millis(250))),
     }
 }
 
@@ -130,6 +138,27 @@ async fn a_call_counts_until_its_reply_has_been_read() {
     assert!(matches!(site.call(&grpc).await, Err(Error::Unavailable(_))));
     unread.pop();
     site.until_answered(&grpc).await;
+}
+
+#[tokio::test]
+async fn a_request_with_no_room_is_turned_away_before_it_is_sent() {
+    let site = Site::new().await;
+    let keys = site.issue("area:a");
+    let (mut calls, connection) = (h2::client::handshake(site.connect(&keys).await).await).unwrap();
+    tokio::spawn(connection);
+    let request = http::Request::post("https://registry.flexgate/test/Ask").body(());
+    let (reply, mut body) = calls.send_request(request.unwrap(), false).unwrap();
+    for piece in [vec![0, 0], vec![0, 2], vec![0]] {
+        body.send_data(piece.into(), false).unwrap();
+    }
+    let reply = timeout(PATIENCE, reply).await.unwrap().unwrap();
+    assert_eq!(reply.headers()["grpc-retry-pushback-ms"], "250");
+
+    let grpc = dial(&keys);
+    let send = |bytes| grpc.call(&site.address, "/test/Ask", vec![0; bytes].into());
+    assert!(send(500).await.is_ok());
+    assert!(send(501).await.unwrap_err().retry_after().is_some());
+    assert!(matches!(send(1001).await, Err(Error::Invalid(_))));
 }
 
 #[tokio::test]

@@ -157,6 +157,13 @@ async fn it_leaves_a_dead_silent_or_isolated_replica_within_a_second_and_stays_a
 }
 
 #[tokio::test(start_paused = true)]
+async fn it_pauses_for_as_long_as_a_busy_replica_asks() {
+    let pause = Duration::from_secs(1);
+    let trial = Trial::new(Fails(Error::busy("searches", pause)), HEALTHY, 1);
+    assert!((pause..2 * pause).contains(&trial.call().await));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_call_to_a_live_replica_is_sent_once() {
     let slow = Answers(Duration::from_millis(30), Duration::from_secs(25));
     let trial = Trial::new(slow, HEALTHY, 1);

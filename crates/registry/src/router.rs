@@ -1,10 +1,10 @@
 //! Hands each call from another replica to the part that answers it.
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use jiff::Timestamp;
-use protocol::{Admission, Caller, Error, Expected, Handler, Release, Role};
+use protocol::{Admission, Caller, Error, Expected, Handler, Held, Release, Role};
 
 use crate::Replica;
 use crate::belonging::Introduce;
@@ -84,6 +84,18 @@ impl<Clients: Handler> Handler for Front<Clients> {
         match method.starts_with(PREFIX) {
             true => route(&self.replica, method, request),
             false => self.clients.handle(caller, method, request),
+        }
+    }
+
+    fn handle_holding<'a>(
+        &'a self,
+        caller: &'a Caller,
+        method: &'a str,
+        request: Bytes,
+    ) -> BoxFuture<'a, Result<(Bytes, Option<Held>), Error>> {
+        match method.starts_with(PREFIX) {
+            true => (route(&self.replica, method, request).map_ok(|it| (it, None))).boxed(),
+            false => self.clients.handle_holding(caller, method, request),
         }
     }
 }

@@ -88,11 +88,13 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     .await?;
     replica.clock.keys.get_or_init(|| config.identity.clone());
     clock.get_or_init(|| replica.clock.clone());
+    let clients = crate::api::Service::new(replica.clone()).renewing_with(config.identity.clone());
     if let Some(address) = config.metrics {
         let given_up = config.payloads_given_up.unwrap_or(0);
-        replica.vitals.serve_metrics(address, given_up).await?;
+        (replica.vitals)
+            .serve_metrics(address, given_up, |it| clients.register_metrics(it))
+            .await?;
     }
-    let clients = crate::api::Service::new(replica.clone()).renewing_with(config.identity.clone());
     let front = Arc::new(Front::new(replica.clone(), clients));
     let mut terminate = signal(SignalKind::terminate())?;
     let stop = async {

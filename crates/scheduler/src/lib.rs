@@ -32,7 +32,7 @@ mod unheeded;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use protocol::Client;
+use protocol::{Client, Connection};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -75,9 +75,22 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let opening = Deliveries::open(&config.folder, &config.state, client.clone(), time.clone());
     let (deliveries, alarms) = (Arc::new(opening.await?), Alarms::default());
     let name = config.registry.identity.holder()?.identity.name;
+    // Summaries have connections of their own, or on a thin link the gate's calls would queue behind them.
+    let fetcher = Client::for_a_command(&Connection {
+        history: None,
+        ..config.registry.clone()
+    })?;
     let metrics = Metrics::default();
     let mut tasks = JoinSet::new();
-    serve_locally(&config, &deliveries, &alarms, &metrics, &mut tasks).await?;
+    serve_locally(
+        &config,
+        &fetcher,
+        &deliveries,
+        &alarms,
+        &metrics,
+        &mut tasks,
+    )
+    .await?;
     let (carrier, raised) = (deliveries.clone(), alarms.clone());
     tasks.spawn(async move { match carrier.run(&raised).await {} });
 
@@ -93,13 +106,15 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         metrics: metrics.clone(),
         alarms: alarms.clone(),
     };
+    tasks.spawn(sets::keep_in_touch(fetcher.clone()));
     let beating = heartbeat.run(client.clone(), deliveries.clone());
     tasks.spawn(async move { _ = beating.await });
     let solver = Arc::new(Solver::new(
         deliveries.clone(),
-        Cache::new(client.clone(), threads)?,
+        Cache::new(fetcher, threads)?,
         Recall::new(client.clone(), deliveries.clone(), alarms.clone()),
         threads,
+        config.clock.is_some(),
     ));
     let lookout = Lookout {
         client: client.clone(),
@@ -150,6 +165,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
 
 async fn serve_locally(
     config: &Config,
+    fetcher: &Client,
     deliveries: &Arc<Deliveries>,
     alarms: &Alarms,
     metrics: &Metrics,
@@ -180,7 +196,9 @@ async fn serve_locally(
             let fault = all.into_iter().find(|it| it.is_fault);
             fault.map_or(Ok(()), |it| Err(it.text))
         };
-        protocol::metrics::serve(address, metrics.registry(), health).await?;
+        let mut registry = metrics.registry();
+        fetcher.register_metrics(&mut registry);
+        protocol::metrics::serve(address, registry, health).await?;
     }
     Ok(())
 }

@@ -17,6 +17,9 @@ const LAST_CALL: f64 = 3.6;
 /// From then on, the solve leaves its cores to the rough stopgap until that is ready.
 const GIVING_WAY: f64 = 2.0;
 
+/// Summaries that haven't arrived by then are done without, which leaves time to prepare the rest and solve.
+const LAST_FETCH: f64 = 2.0;
+
 /// They are made in this order, and the last that is ready is sent.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Stopgap {
@@ -44,6 +47,12 @@ impl Allowance {
 
     pub fn start(&self, at: Instant, quarter: Duration) {
         self.running.get_or_init(|| (at, quarter));
+    }
+
+    pub async fn until_too_late_to_fetch(&self) {
+        while !self.left(LAST_FETCH).is_zero() {
+            tokio::time::sleep(self.left(LAST_FETCH)).await;
+        }
     }
 
     /// Until so many quarters have gone. Before the gate, until it is worth asking again.

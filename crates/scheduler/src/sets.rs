@@ -1,23 +1,29 @@
 //! Fetches summaries and prepares them for the optimiser, mostly before the gate closes.
 
 use std::collections::{HashMap, HashSet};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, ready};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::check_setpoints;
 use optimiser::{AreaSet, Shape, TEAM, grouped};
-use protocol::calls::MAX_FETCH;
+use protocol::calls::{HEARTBEAT, MAX_FETCH, Ping};
 use protocol::{Client, Error};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use summary::{Digest, Part, Summary};
-use tokio::sync::{Mutex, OwnedMutexGuard, mpsc, oneshot};
+use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
 
 use crate::solver::digest;
 
 const FETCHES_AT_ONCE: usize = 24;
+/// Loads queue for the stock, so each is stopped as it gets there.
+const STOP_EVERY: Duration = Duration::from_millis(10);
+const TOO_LATE: &str = "it could not be fetched in time";
 
 /// Each summary's set, or why it can't be used.
 pub type Sets = HashMap<Digest, Result<Arc<AreaSet>, String>>;
@@ -37,6 +43,8 @@ pub struct Cache {
     /// Held through a whole load, so that no summary is prepared twice.
     stock: Arc<Mutex<Stock>>,
     pool: Arc<ThreadPool>,
+    /// Makes the present load do with what it has fetched.
+    enough: Arc<Notify>,
 }
 
 type Held = OwnedMutexGuard<Stock>;
@@ -54,8 +62,43 @@ impl Cache {
         Ok(Self {
             client,
             stock: Arc::default(),
+            enough: Arc::default(),
             pool: Arc::new(ThreadPoolBuilder::new().num_threads(threads).build()?),
         })
+    }
+
+    /// Prepares all of these. Those that haven't arrived when it is `too_late` are unusable, this time.
+    pub async fn load_by(
+        &self,
+        digests: &[Digest],
+        too_late: impl Future<Output = ()>,
+    ) -> anyhow::Result<Sets> {
+        let mut too_late = pin!(too_late);
+        loop {
+            let mut load = pin!(self.load(digests.iter().copied(), Effort::All));
+            tokio::select! {
+                biased;
+                sets = &mut load => {
+                    let sets = sets?;
+                    if digests.iter().all(|it| sets.contains_key(it)) {
+                        return Ok(sets);
+                    }
+                    // Another solve's time ran out, which stopped this load too.
+                    continue;
+                }
+                () = &mut too_late => {}
+            }
+            let mut sets = loop {
+                self.enough.notify_waiters();
+                if let Ok(sets) = timeout(STOP_EVERY, &mut load).await {
+                    break sets?;
+                }
+            };
+            for &digest in digests {
+                sets.entry(digest).or_insert_with(|| Err(TOO_LATE.into()));
+            }
+            return Ok(sets);
+        }
     }
 
     /// Works on these summaries, and forgets all others. Returns those that are prepared.
@@ -73,6 +116,13 @@ impl Cache {
             _ = arrivals.send(batch);
             ready(Ok(()))
         });
+        let fetch = async {
+            tokio::select! {
+                biased;
+                fetched = fetch => fetched,
+                () = self.enough.notified() => Ok(()),
+            }
+        };
         // A whole fleet's summaries take seconds to fetch, and as long to prepare.
         let prepare = async {
             let mut batches = Vec::new();
@@ -128,6 +178,14 @@ impl Cache {
     }
 }
 
+/// A client learns of new members and dead replicas only by its calls, and this one's are a cycle apart.
+pub async fn keep_in_touch(fetcher: Client) {
+    loop {
+        _ = fetcher.call(Ping {}).await;
+        sleep(HEARTBEAT).await;
+    }
+}
+
 /// Prepares summaries that are at hand.
 pub fn prepare(payloads: Vec<(Digest, Bytes)>) -> Sets {
     let mut stock = Stock::default();
@@ -177,7 +235,46 @@ impl Stock {
 
 #[cfg(test)]
 mod tests {
+    use std::future::pending;
+
+    use futures::FutureExt;
+    use futures::future::BoxFuture;
+    use protocol::Transport;
+    use protocol::calls::{Fetch, Message, Payloads};
+
     use super::*;
+
+    /// Never answers a call for anything else.
+    struct Holder(Bytes);
+
+    impl Transport for Holder {
+        fn call(&self, _: &str, _: &str, body: Bytes) -> BoxFuture<'_, Result<Bytes, Error>> {
+            let payloads = vec![self.0.clone()];
+            match Fetch::decode(body).is_ok_and(|it| it.digests == [Digest::of(&self.0)]) {
+                true => ready(Ok(Payloads { payloads }.encode())).boxed(),
+                false => pending().boxed(),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_late_load_does_with_what_has_come_though_another_holds_the_stock() {
+        let start = "2027-06-01T18:00:00Z".parse().unwrap();
+        let payload = Bytes::from(synthetic::summaries::stand_in("a", 20.0, start, 4, 1).encode());
+        let digests = [Digest::of(&payload), Digest::of(b"slow")];
+        let client = Client::new(Arc::new(Holder(payload)), vec!["1".into()], None, 1);
+        let cache = Cache::new(client, 1).unwrap();
+        cache.load([digests[0]], Effort::Fetch).await.unwrap();
+        let mut patient = Box::pin(cache.load_by(&digests, pending()));
+        assert!(futures::poll!(&mut patient).is_pending());
+        let sets = tokio::select! {
+            _ = patient => panic!("it had time left"),
+            sets = cache.load_by(&digests, ready(())) => sets.unwrap(),
+        };
+        assert!(sets[&digests[0]].is_ok());
+        assert_eq!(sets[&digests[1]].as_ref().err().unwrap(), TOO_LATE);
+        assert!(!cache.stock.lock().await.prepared.contains_key(&digests[1]));
+    }
 
     #[test]
     fn summaries_wait_for_a_full_team_until_all_are_wanted() {

@@ -1,6 +1,7 @@
 //! Runs the optimiser, at the gate or ahead of it. A solve that began ahead is used only if the
 //! gate froze the very problem that it was given, so it never changes the schedule.
 
+use std::future::pending;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,7 @@ use crate::deliveries::Deliveries;
 use crate::earlier::Recall;
 use crate::plan::Plan;
 use crate::punctual::{Allowance, solve_in_time};
-use crate::sets::{Cache, Effort};
+use crate::sets::Cache;
 use crate::{Inputs, plan};
 
 pub struct Solver {
@@ -24,6 +25,8 @@ pub struct Solver {
     pub cache: Cache,
     pub recall: Arc<Recall>,
     threads: usize,
+    /// Without one, a solve waits for every summary.
+    has_deadline: bool,
     ahead: Mutex<Ahead>,
     leads: Arc<Leads>,
     /// How long the last solve took that wasn't stopped.
@@ -54,13 +57,20 @@ pub struct Solved {
 }
 
 impl Solver {
-    pub fn new(deliveries: Arc<Deliveries>, cache: Cache, recall: Recall, threads: usize) -> Self {
+    pub fn new(
+        deliveries: Arc<Deliveries>,
+        cache: Cache,
+        recall: Recall,
+        threads: usize,
+        has_deadline: bool,
+    ) -> Self {
         let ahead = Mutex::default();
         Self {
             deliveries,
             cache,
             recall: recall.into(),
             threads,
+            has_deadline,
             ahead,
             leads: Arc::default(),
             taken: Arc::default(),
@@ -133,11 +143,21 @@ impl Solver {
             allowance: allowance.clone(),
             result,
         };
-        let taken = self.taken.clone();
+        let (taken, has_deadline) = (self.taken.clone(), self.has_deadline);
         tokio::spawn(async move {
             let digests = frozen.areas.values().filter_map(|it| digest(it.basis));
+            let digests = Vec::from_iter(digests);
+            let too_late = async {
+                if has_deadline {
+                    allowance.until_too_late_to_fetch().await;
+                }
+                // A solve that was given up must not stop the next one's fetches.
+                if !has_deadline || sender.is_closed() {
+                    pending::<()>().await;
+                }
+            };
             let given = tokio::try_join!(
-                cache.load(digests, Effort::All),
+                cache.load_by(&digests, too_late),
                 recall.before(&frozen.cycle, &inputs)
             );
             let (cycle, waited_s) = (frozen.cycle.number, began.elapsed().as_secs_f64());

@@ -3,6 +3,7 @@
 //! Each method repeats its call until a replica gives a final answer. Dropping the future is always
 //! safe, and leaves the call's fate unknown.
 
+mod hedge;
 mod history;
 mod inputs;
 mod lists;
@@ -142,6 +143,10 @@ impl Client {
             limit,
             ..self.clone()
         }
+    }
+
+    pub fn register_metrics(&self, registry: &mut prometheus_client::registry::Registry) {
+        self.replicas.hedges.register(registry);
     }
 
     /// Makes any call, without recording it: `client.call(ledger::Skip { .. })`.

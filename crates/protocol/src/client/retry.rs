@@ -24,7 +24,10 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::calls::{Call, HEARTBEAT, Heartbeat, Message, Offer, Ping, Receive, Watch};
+use super::hedge::Hedges;
+use crate::calls::{
+    Call, Fetch, HEARTBEAT, Heartbeat, Message, Offer, Ping, ReadSchedule, Receive, Watch,
+};
 use crate::{Error, Flow, Health, Transport};
 
 /// How long a call waits before its replica is pinged.
@@ -54,6 +57,8 @@ const STAGGER: Duration = Duration::from_millis(100);
 const TRANSFER_BYTES: u64 = 1400;
 /// How long a transfer may stand still. A full link loses packets, and TCP waits to resend them.
 const STALL: Duration = Duration::from_secs(2);
+/// Far more than a client's other calls bring in that time.
+const DOWNLOAD_BYTES: u64 = 64 << 10;
 /// Repeats a call that a live replica never answers. It doubles too, so any upload gets through.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(30);
 const LOOK_FOR_MEMBERS: Duration = Duration::from_millis(250);
@@ -70,7 +75,7 @@ pub struct Replicas {
     order: Mutex<Vec<String>>,
     /// The address that calls go to.
     home: Mutex<String>,
-    /// The address that a call last left for its silence. Other calls there needn't find that out.
+    /// The address that a call last left for its silence or slowness. Other calls there needn't find that out.
     left: watch::Sender<String>,
     /// For each address, when a transfer was last seen to hold up a ping.
     crossing_at: Mutex<HashMap<String, Instant>>,
@@ -81,6 +86,7 @@ pub struct Replicas {
     /// Since when it has had nothing but failures.
     failing_since: Mutex<Option<Instant>>,
     random: Mutex<StdRng>,
+    pub hedges: Hedges,
 }
 
 /// How a call ended.
@@ -110,6 +116,7 @@ impl Replicas {
             order: Mutex::new(order),
             left: watch::Sender::default(),
             random: Mutex::new(random),
+            hedges: Hedges::default(),
         }
     }
 
@@ -179,9 +186,11 @@ impl Replicas {
                     tracing::warn!(method, "still trying: {error}");
                     warned = Instant::now();
                 }
+                let asked = error.retry_after().map(|it| it + self.jitter(it / 2));
                 last = error;
                 self.move_home(home, &self.next_after(home));
-                sleep(self.backoff(failures).max(self.note_failure())).await;
+                let pause = self.backoff(failures).max(self.note_failure());
+                sleep(pause.max(asked.unwrap_or_default())).await;
                 failures += 1;
             }
         };
@@ -220,21 +229,33 @@ impl Replicas {
         let mut left = self.left.subscribe();
         let has_been_left =
             async { while left.changed().await.is_ok() && *left.borrow() != home {} };
+        let is_bulky_read = matches!(method, Fetch::METHOD | ReadSchedule::METHOD);
         let overdue = async {
             sleep(ATTEMPT_LIMIT * stretch).await;
+            // To begin again would lose all that has come, and no hedge has found a quicker replica.
+            while is_bulky_read && self.goes_on_downloading(home).await {}
             while self.is_crossing(home, None) {
                 sleep(STALL).await;
             }
         };
+        let leave_for = |next: &str| {
+            self.move_home(home, next);
+            self.left.send_replace(home.to_owned());
+        };
+        let replicas = (home, || self.others(home));
+        let hedge = (self.hedges).hedge(&*self.transport, replicas, method, body.clone());
         tokio::select! {
             biased;
             reply = self.transport.call(home, method, body) => Ok(reply),
             next = self.find_better(home, method, head_start) => {
-                self.move_home(home, &next);
-                self.left.send_replace(home.to_owned());
+                leave_for(&next);
                 Err(next)
             }
             () = has_been_left => Err(self.home()),
+            hedged = hedge, if is_bulky_read => {
+                hedged.quicker.as_deref().inspect(|next| leave_for(next));
+                Ok(Ok(hedged.reply))
+            }
             () = overdue => Err(self.next_after(home)),
         }
     }
@@ -353,6 +374,13 @@ impl Replicas {
         seen_at.get(address).is_some_and(|at| at.elapsed() < STALL)
     }
 
+    async fn goes_on_downloading(&self, address: &str) -> bool {
+        let received = || self.transport.flow(address).map_or(0, |it| it.received);
+        let before = received();
+        sleep(STALL).await;
+        received() >= before + DOWNLOAD_BYTES
+    }
+
     pub fn home(&self) -> String {
         self.home.lock().expect("no holder panics").clone()
     }
@@ -387,7 +415,10 @@ impl Replicas {
     }
 
     fn backoff(&self, failures: u32) -> Duration {
-        let longest = (BACKOFF * (1 << failures.min(8))).min(MAX_BACKOFF);
+        self.jitter((BACKOFF * (1 << failures.min(8))).min(MAX_BACKOFF))
+    }
+
+    fn jitter(&self, longest: Duration) -> Duration {
         longest.mul_f64((self.random() % 501 + 500) as f64 / 1000.0)
     }
 }

@@ -23,7 +23,7 @@ use tonic::body::Body;
 use super::dates::Dates;
 use super::dial::Carrier;
 use super::http2::Http2;
-use super::quota::{Quota, until_sent};
+use super::quota::{Quota, stated_length, until_sent};
 use super::socket::{Socket, prepare};
 use super::status::Reader;
 use super::tls::{Reloading, holder};
@@ -233,14 +233,25 @@ async fn answer(
     let room = OnceLock::new();
     let service = tower::service_fn(|request: tonic::Request<Bytes>| async {
         arrived.notify_one();
-        let reply = handler.handle(caller, &method, request.into_inner()).await;
-        let reply = reply.map_err(to_status)?;
-        _ = room.set(quota.room_for(&reply).map_err(to_status)?);
+        let reply = handler.handle_holding(caller, &method, request.into_inner());
+        let (reply, held) = reply.await.map_err(to_status)?;
+        _ = room.set((quota.room_for(&reply).map_err(to_status)?, held));
         Ok(tonic::Response::new(reply))
     });
     let mut grpc = tonic::server::Grpc::new(Raw).max_decoding_message_size(admission.max_bytes);
-    let answer = timeout(CALL_LIMIT, grpc.unary(service, request));
-    let (answer, ()) = futures::join!(answer, pass_turn_on);
-    let answer = answer.map_err(|_| Error::Unknown("the call took too long".into()))?;
+    let answer = async {
+        let Some(room_for) = admission.room else {
+            return Ok(grpc.unary(service, request.map(Body::new)).await);
+        };
+        let (head, body) = request.into_parts();
+        let (length, body) = stated_length(body).await;
+        // One that is too long is refused for that, and for good.
+        let length = length.filter(|&it| it <= admission.max_bytes);
+        let _room = (length.map(room_for).transpose()).inspect_err(|_| arrived.notify_one())?;
+        let request = http::Request::from_parts(head, body);
+        Ok::<_, Error>(grpc.unary(service, request).await)
+    };
+    let (answer, ()) = futures::join!(timeout(CALL_LIMIT, answer), pass_turn_on);
+    let answer = answer.map_err(|_| Error::Unknown("the call took too long".into()))??;
     Ok(answer.map(|body| until_sent(body, (admission.permit, room))))
 }

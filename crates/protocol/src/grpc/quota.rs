@@ -1,9 +1,11 @@
-//! What one identity may hold at a replica, whatever its role.
+//! What one identity may hold at a replica, whatever its role, and for how long a call holds it.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use http_body_util::BodyExt;
+use bytes::{Buf, Bytes};
+use futures::{StreamExt, stream};
+use http_body_util::{BodyExt, BodyStream, StreamBody};
+use hyper::body::Incoming;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::body::Body;
 
@@ -39,6 +41,29 @@ impl Quota {
         (self.unsent.clone().try_acquire_many_owned(bytes))
             .map_err(|_| Error::Unknown("the caller has left too many replies unread".into()))
     }
+}
+
+/// The length that a body's message states, unless it ends first, and the whole body.
+pub async fn stated_length(mut body: Incoming) -> (Option<usize>, Body) {
+    // A flag and four bytes of length, which may come in several frames.
+    const PREFIX_BYTES: usize = 5;
+    let (mut prefix, mut frames) = (Vec::new(), Vec::new());
+    while prefix.len() < PREFIX_BYTES
+        && let Some(frame) = body.frame().await
+    {
+        match frame.as_ref().ok().and_then(|it| it.data_ref()) {
+            Some(data) if data.is_empty() => continue,
+            Some(data) => prefix.extend(data.iter().take(PREFIX_BYTES)),
+            None => {
+                frames.push(frame);
+                break;
+            }
+        }
+        frames.push(frame);
+    }
+    let length = (prefix.get(1..PREFIX_BYTES)).map(|mut it| it.get_u32() as usize);
+    let whole = stream::iter(frames).chain(BodyStream::new(body));
+    (length, Body::new(StreamBody::new(whole)))
 }
 
 /// Keeps `held` until the body's one message has been written, or dropped. HTTP/2 takes a message

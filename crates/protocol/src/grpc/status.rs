@@ -11,6 +11,8 @@ use crate::calls::Message;
 /// The headers hold the text three times, once with each byte perhaps tripled, and many libraries
 /// take only 8 kB of them.
 const TEXT_BYTES: usize = 1000;
+/// gRPC's own way to say when to try again.
+const PUSHBACK: &str = "grpc-retry-pushback-ms";
 
 /// How a caller's library reads a status's details.
 #[derive(Clone, Copy)]
@@ -58,8 +60,13 @@ impl Reader {
             }),
             Self::Prost => Vec::new(),
         };
+        let pause = error.retry_after();
         details.extend(error.encode());
-        Status::with_details(code, message, details.into())
+        let mut status = Status::with_details(code, message, details.into());
+        if let Some(pause) = pause {
+            (status.metadata_mut()).insert(PUSHBACK, (pause.as_millis() as u64).into());
+        }
+        status
     }
 }
 

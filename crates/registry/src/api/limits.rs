@@ -1,5 +1,5 @@
-//! Size and rate limits. Each identity has its own allowance, so one that floods or uploads slowly
-//! uses up nothing that another needs.
+//! Size and rate limits. Each identity has its own allowance. What all of them may use together
+//! is bounded by [`super::triage`].
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};

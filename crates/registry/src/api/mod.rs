@@ -2,9 +2,11 @@
 //! into a ledger command or a read. It needs no sockets, so a simulation runs it as it is.
 
 mod access;
+mod budget;
 mod claims;
 mod discretion;
 mod inputs;
+mod lane;
 mod limits;
 mod lists;
 mod lobby;
@@ -16,28 +18,34 @@ mod schedulers;
 mod schedules;
 mod skips;
 mod statements;
+mod triage;
 mod upkeep;
 mod writes;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
+use futures::{FutureExt, TryFutureExt};
 use ledger::Command;
 use protocol::calls::{Call, ListReleases, Message, Method};
-use protocol::{Admission, Caller, Credentials, Error, Handler, Release, Role};
+use protocol::{Admission, Caller, Credentials, Error, Handler, Held, Release, Role};
 
 use crate::{Missing, Replica, Unavailable};
 use limits::{Limits, Use};
 use lobby::Lobby;
 use schedulers::Schedulers;
+use triage::Triage;
 
 /// Answers the calls of `registry.proto` at one replica.
+#[derive(Clone)]
 pub struct Service {
     replica: Replica,
-    limits: Limits,
-    lobby: Lobby,
-    schedulers: Schedulers,
-    callers: releases::Callers,
+    limits: Arc<Limits>,
+    triage: Arc<Triage>,
+    lobby: Arc<Lobby>,
+    schedulers: Arc<Schedulers>,
+    callers: Arc<releases::Callers>,
     keys: Option<Credentials>,
 }
 
@@ -53,10 +61,11 @@ impl Service {
     pub fn new(replica: Replica) -> Self {
         Self {
             replica,
-            limits: Limits::default(),
-            lobby: Lobby::new(),
-            schedulers: Schedulers::default(),
-            callers: releases::Callers::default(),
+            limits: Arc::default(),
+            triage: Triage::new().into(),
+            lobby: Lobby::new().into(),
+            schedulers: Arc::default(),
+            callers: Arc::default(),
             keys: None,
         }
     }
@@ -65,6 +74,14 @@ impl Service {
     pub fn renewing_with(self, keys: Credentials) -> Self {
         let keys = Some(keys);
         Self { keys, ..self }
+    }
+
+    fn visit<'a>(&'a self, caller: &'a Caller) -> Visit<'a> {
+        Visit {
+            service: self,
+            replica: &self.replica,
+            caller,
+        }
     }
 }
 
@@ -85,6 +102,7 @@ impl Handler for Service {
         });
         Ok(Admission {
             turn: turn.map(FutureExt::boxed),
+            room: self.room_to_upload(caller, method),
             ..admission
         })
     }
@@ -95,19 +113,25 @@ impl Handler for Service {
         path: &'a str,
         body: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, Error>> {
-        let visit = Visit {
-            service: self,
-            replica: &self.replica,
-            caller,
-        };
+        let answer = self.handle_holding(caller, path, body);
+        answer.map_ok(|(reply, _)| reply).boxed()
+    }
+
+    fn handle_holding<'a>(
+        &'a self,
+        caller: &'a Caller,
+        path: &'a str,
+        body: Bytes,
+    ) -> BoxFuture<'a, Result<(Bytes, Option<Held>), Error>> {
+        let visit = self.visit(caller);
         Box::pin(async move {
             visit.charge(Use::RequestBytes(body.len()));
             let method = permitted(caller, path)?;
             visit.note_certificate(method).await?;
             visit.note_call();
-            let reply = visit.route(method, body).await?;
+            let (reply, held) = self.answer_in_turn(caller, method, body).await?;
             visit.charge(Use::ReplyBytes(reply.len()));
-            Ok(reply)
+            Ok((reply, held))
         })
     }
 }

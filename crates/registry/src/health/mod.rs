@@ -192,8 +192,10 @@ impl Vitals {
         &self,
         address: SocketAddr,
         payloads_given_up: u64,
+        add_more: impl FnOnce(&mut Registry),
     ) -> anyhow::Result<SocketAddr> {
         let mut registry = Registry::with_prefix("flexgate_registry");
+        add_more(&mut registry);
         let gauges = GAUGES.map(|(name, help, reading)| {
             let gauge = Gauge::<i64>::default();
             registry.register(name, help, gauge.clone());

@@ -1,6 +1,7 @@
 //! The client-facing service, through the real client, mutual TLS and a cluster of one replica.
 
 mod access;
+mod budget;
 mod containment;
 mod cycle;
 mod exchange;

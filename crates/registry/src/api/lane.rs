@@ -1,0 +1,216 @@
+//! Answers reads of the past aside from the gate's work: a few at a time, on threads of their own.
+//!
+//! A read holds a core only between two waits, which is about one page of history. So operators take
+//! turns page by page, and a read that waits for a disk or a store holds up no other.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use protocol::{Error, Identity};
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::unconstrained;
+use tokio::time::{sleep, timeout};
+
+use super::budget::{Account, Budget, Share};
+
+/// How long a read waits for its turn and its memory, and how long it is then told to stay away.
+const PATIENCE: Duration = Duration::from_secs(1);
+const LOOK_FOR_ROOM: Duration = Duration::from_millis(20);
+
+pub struct Lane {
+    name: &'static str,
+    budget: Arc<Budget>,
+    /// For each party.
+    at_once: usize,
+    core_count: usize,
+    cores: Arc<Semaphore>,
+    parties: Mutex<HashMap<Identity, Arc<Party>>>,
+    waiting: Gauge,
+    running: Gauge,
+}
+
+struct Party {
+    reads: Arc<Semaphore>,
+    /// Its places in the queue for the cores. All have as many, which makes that queue fair.
+    places: Semaphore,
+}
+
+impl Lane {
+    pub fn new(name: &'static str, bytes: usize, at_once: usize, cores: usize) -> Self {
+        Self {
+            name,
+            budget: Budget::new(bytes),
+            at_once,
+            core_count: cores,
+            cores: Arc::new(Semaphore::new(cores)),
+            parties: Mutex::default(),
+            waiting: Gauge::default(),
+            running: Gauge::default(),
+        }
+    }
+
+    pub fn register(&self, registry: &mut Registry) {
+        let own = registry.sub_registry_with_prefix(self.name);
+        self.budget.register(own);
+        own.register("waiting", "Those not yet begun", self.waiting.clone());
+        own.register("running", "Those under way", self.running.clone());
+    }
+
+    /// Takes `estimate` bytes before the read begins. The share that it returns fits the reply.
+    pub async fn answer(
+        &self,
+        account: &Account,
+        estimate: usize,
+        read: impl Future<Output = Result<Bytes, Error>> + Send + 'static,
+    ) -> Result<(Bytes, Share), Error> {
+        let party = self.party(&account.party);
+        let entry = async {
+            let _waiting = Counted::on(&self.waiting);
+            let turn = party.reads.clone().acquire_owned().await;
+            loop {
+                match self.budget.take(account, estimate) {
+                    Some(share) => return (turn, share),
+                    None => sleep(LOOK_FOR_ROOM).await,
+                }
+            }
+        };
+        let (turn, share) = (timeout(PATIENCE, entry).await).map_err(|_| self.refusal())?;
+        let running = Counted::on(&self.running);
+        // These go with the read, which may outlast its caller by a page.
+        let read = async move {
+            let _held = (turn, running);
+            Ok::<_, Error>((read.await?, share))
+        };
+        let (reply, mut share) = match Handle::current().runtime_flavor() {
+            RuntimeFlavor::MultiThread => self.aside(party, read).await??,
+            // A simulation has one thread.
+            _ => read.await?,
+        };
+        match share.resize(reply.len()) {
+            true => Ok((reply, share)),
+            false => Err(self.refusal()),
+        }
+    }
+
+    /// For a reply that is already made.
+    pub fn room_for(&self, account: &Account, reply: &Bytes) -> Result<Share, Error> {
+        (self.budget.take(account, reply.len())).ok_or_else(|| self.refusal())
+    }
+
+    /// Only the read itself is on the new thread. Its timers, and any connection that it opens, stay
+    /// with the replica's runtime.
+    async fn aside<T: Send + 'static>(
+        &self,
+        party: Arc<Party>,
+        read: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (mut sender, answer) = oneshot::channel();
+        let (runtime, cores) = (Handle::current(), self.cores.clone());
+        let work = move || {
+            let mut read = pin!(read);
+            let in_turns = poll_fn(|context| {
+                let turn = async { (party.places.acquire().await, cores.acquire().await) };
+                let _turn = futures::executor::block_on(unconstrained(turn));
+                read.as_mut().poll(context)
+            });
+            let done = runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    () = sender.closed() => None,
+                    done = in_turns => Some(done),
+                }
+            });
+            _ = done.map(|it| sender.send(it));
+        };
+        let thread = std::thread::Builder::new().name(self.name.into());
+        thread.spawn(work).map_err(|_| self.refusal())?;
+        (answer.await).map_err(|_| Error::Unavailable("the read has crashed".into()))
+    }
+
+    fn party(&self, who: &Identity) -> Arc<Party> {
+        let mut all = self.parties.lock().expect("no holder panics");
+        let new = || Party {
+            reads: Arc::new(Semaphore::new(self.at_once)),
+            places: Semaphore::new(self.core_count),
+        };
+        (all.entry(who.clone()).or_insert_with(|| new().into())).clone()
+    }
+
+    fn refusal(&self) -> Error {
+        self.budget.refused.inc();
+        Error::busy(self.name, PATIENCE)
+    }
+}
+
+struct Counted(Gauge);
+
+impl Counted {
+    fn on(gauge: &Gauge) -> Self {
+        gauge.inc();
+        Self(gauge.clone())
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use super::*;
+    use crate::api::budget::tests::account;
+
+    fn begin(
+        lane: &Arc<Lane>,
+        account: Account,
+        read: impl Future<Output = Result<Bytes, Error>> + Send + 'static,
+    ) -> tokio::task::JoinHandle<Result<(Bytes, Share), Error>> {
+        let lane = lane.clone();
+        tokio::spawn(async move { lane.answer(&account, 1, read).await })
+    }
+
+    async fn until(gauge: &Gauge, count: i64) {
+        while gauge.get() != count {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_read_that_computes_holds_up_no_task() {
+        let lane = Arc::new(Lane::new("searches", 1000, 2, 1));
+        let ((began, has_begun), (end, ended)) = (oneshot::channel(), std::sync::mpsc::channel());
+        let read = begin(&lane, account(0, 0), async move {
+            _ = began.send(());
+            let ended = ended.recv_timeout(Duration::from_mins(1));
+            ended.map(|()| Bytes::new()).map_err(Error::invalid)
+        });
+        has_begun.await.unwrap();
+        tokio::spawn(async move { end.send(()) });
+        read.await.unwrap().unwrap();
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn an_operator_has_a_few_at_once_and_gets_back_those_that_it_abandons() {
+        let lane = Arc::new(Lane::new("searches", 1000, 2, 1));
+        let stuck = [0, 1].map(|area| begin(&lane, account(0, area), pending()));
+        until(&lane.running, 2).await;
+        let ask = |who| begin(&lane, who, async { Ok(Bytes::new()) });
+        let refusal = ask(account(0, 2)).await.unwrap().err().unwrap();
+        assert_eq!(refusal.retry_after(), Some(PATIENCE));
+        assert!(ask(account(1, 0)).await.unwrap().is_ok());
+        stuck.iter().for_each(|it| it.abort());
+        until(&lane.running, 0).await;
+        assert!(ask(account(0, 2)).await.unwrap().is_ok());
+    }
+}

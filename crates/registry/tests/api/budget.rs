@@ -1,0 +1,84 @@
+//! What one operator's areas hold at a replica takes nothing from the gate, or from another operator.
+
+use protocol::calls::{Call, Fetch, ListEvents, ListReports, Method, ReadStatement, Receive};
+use protocol::{Error, Handler, Held, Span};
+use summary::{Digest, MAX_SUMMARY_BYTES, PERIOD};
+
+use crate::exchange::*;
+
+async fn ask<C: Call>(at: &impl Handler, who: &str, call: C) -> Result<Option<Held>, Error> {
+    let caller = caller(who);
+    let answer = at.handle_holding(&caller, C::METHOD, call.encode());
+    Ok(answer.await?.1)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unread_replies_leave_room_for_the_gate_and_for_others() {
+    let exchange = Exchange::new().await;
+    exchange.ready("a").await;
+    exchange.ready("c").await;
+    let service = exchange.service();
+    // Only a viewer may fetch any bytes, and only an input file need be no summary.
+    let content = bytes::Bytes::from(vec![1; MAX_SUMMARY_BYTES]);
+    let digests = vec![Digest::of(&content); 5];
+    let change = protocol::calls::FileChange {
+        content: Some(content),
+        revision: None,
+        dated: START,
+        is_late: false,
+    };
+    let delivery = protocol::calls::DeliverInputs {
+        previous: 0,
+        changes: [("case.m".into(), change)].into(),
+    };
+    let scheduler = exchange.client("scheduler:1");
+    scheduler.call(delivery).await.unwrap();
+    let fetch = Fetch { digests };
+    let mut unread = Vec::new();
+    for viewer in (0..20).map(|it| format!("viewer:{}", it % 2)) {
+        match ask(&service, &viewer, fetch.clone()).await {
+            Ok(held) => unread.push(held),
+            Err(refusal) => {
+                assert!(refusal.retry_after().is_some(), "{refusal}");
+                break;
+            }
+        }
+    }
+    assert!(unread.len() < 20);
+
+    ask(&service, "scheduler:1", fetch.clone()).await.unwrap();
+    close_and_publish(&scheduler, 1).await;
+    let (area, span) = (Some("a".to_owned()), Span::cycles(1, 1));
+    let receive = Receive {
+        area: "a".into(),
+        cycle: 1,
+        wait_ms: 0,
+    };
+    assert!(ask(&service, "area:a", receive).await.unwrap().is_none());
+    let reports = ListReports { span, area };
+    ask(&service, "area:a", reports).await.unwrap();
+    let (area, span) = (None, Span::ALL);
+    let events = ListEvents { span, area };
+    ask(&service, "area:c", events).await.unwrap();
+    let statement = ReadStatement {
+        since: START,
+        until: START + PERIOD,
+        area: None,
+    };
+    ask(&service, "operator:south", statement).await.unwrap();
+    drop(unread);
+    ask(&service, "viewer:0", fetch).await.unwrap();
+}
+
+#[tokio::test]
+async fn uploads_count_against_their_areas_operator() {
+    let service = Exchange::new().await.service();
+    let take = |who: &str, megabytes: usize| {
+        let admission = service.admit(&caller(who), Method::Submit.path());
+        admission.unwrap().room.unwrap()(megabytes << 20)
+    };
+    let _stalled = take("area:a", 250).unwrap();
+    let refusal = take("area:b", 20).err().unwrap();
+    assert!(refusal.retry_after().is_some());
+    assert!(take("area:c", 20).is_ok());
+}
