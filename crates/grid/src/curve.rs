@@ -106,6 +106,11 @@ impl Curve {
         }
     }
 
+    /// Each P and its Q, with rising P. There is at least one.
+    pub fn points(&self) -> &[[f64; 2]] {
+        &self.points
+    }
+
     /// The P of each point at which it bends, in order.
     pub fn knees(&self) -> impl DoubleEndedIterator<Item = f64> {
         self.points.iter().map(|it| it[0])

@@ -13,10 +13,11 @@ use std::f64::consts::PI;
 use grid::Complex;
 use summary::columns::{Layout, USE};
 
+use crate::comparison::Boxes;
 use crate::numbers::{Interval, max, min};
 use crate::physics::Exchanges;
 use crate::quadratic::judge;
-use crate::skeleton::{Edges, Skeleton};
+use crate::skeleton::{Edges, Skeleton, Weights};
 use crate::{Cause, Cells, Setback};
 
 pub struct Facet<'a> {
@@ -40,35 +41,59 @@ pub fn read(period: &summary::Period, layout: Layout) -> Vec<Facet<'_>> {
     }))
 }
 
-/// Checks the three conditions.
+/// Checks the three conditions, where the exchange is near a quadratic.
 pub fn confirm(
     facets: &[Facet],
     (cells, skeleton): (&Cells, &Skeleton),
     exchange: &Exchanges,
 ) -> Result<(), Setback> {
-    let mut setbacks = Vec::new();
-    let mut cleared = |corners: &[usize], is_wall: bool, otherwise: &'static str| {
+    let uses_energy = |k: usize| cells.witnesses[k].energy_use > 0.0;
+    surround(&cells.triangles, uses_energy, |corners, is_wall| {
         let (pieces, mut blamed) = (
             skeleton.pieces(&[corners, &cells.poles].concat()),
             Edges::new(),
         );
         let found = facets.iter().find(|facet| {
             let height = |k: usize| {
-                let weights = skeleton.weights[k].iter();
-                let rest =
-                    weights.map(|(&given, &weight)| facet.rest(given, cells, is_wall) * weight);
-                (exchange.vertex(k, facet.normal) + rest.sum::<Interval>()).low
+                let rest = facet.blended(&skeleton.weights[k], cells, is_wall);
+                (exchange.vertex(k, facet.normal) + rest).low
             };
             let verdict = judge(pieces.iter(), height, |j, k| {
                 exchange.edge([j, k], facet.normal).low
             });
             verdict.map_err(|edges| blamed.extend(edges)).is_ok()
         });
-        setbacks.extend(found.is_none().then(|| Cause::Facets(otherwise).at(blamed)));
-        found
+        found.ok_or(blamed)
+    })
+}
+
+/// Checks them where it is within a blend of boxes.
+pub fn confirm_boxes(facets: &[Facet], cells: &Cells, boxes: &Boxes) -> Result<(), Setback> {
+    let uses_energy =
+        |k: usize| (boxes.weights[k].keys()).any(|&it| cells.witnesses[it].energy_use > 0.0);
+    surround(&boxes.triangles, uses_energy, |corners, is_wall| {
+        let found = facets.iter().find(|facet| {
+            boxes.clears(corners, facet.normal, |k, height| {
+                (height + facet.blended(&boxes.weights[k], cells, is_wall)).low > 0.0
+            })
+        });
+        found.ok_or_else(Edges::new)
+    })
+}
+
+/// `clear` finds a facet, or a wall, that some corners clear, or else the edges to blame.
+fn surround<'a>(
+    triangles: &[[usize; 3]],
+    uses_energy: impl Fn(usize) -> bool,
+    clear: impl Fn(&[usize], bool) -> Result<&'a Facet<'a>, Edges>,
+) -> Result<(), Setback> {
+    let mut setbacks = Vec::new();
+    let mut cleared = |corners: &[usize], is_wall: bool, otherwise: &'static str| {
+        let found = clear(corners, is_wall);
+        (found.map_err(|blamed| setbacks.push(Cause::Facets(otherwise).at(blamed)))).ok()
     };
-    for triangle in &cells.triangles {
-        if (triangle.iter()).any(|&k| cells.witnesses[k].energy_use > 0.0) {
+    for triangle in triangles {
+        if triangle.iter().any(|&k| uses_energy(k)) {
             cleared(
                 triangle,
                 false,
@@ -78,7 +103,7 @@ pub fn confirm(
     }
     // Any way of pairing the edges that meet at a corner gives the same turn.
     let (mut arriving, mut leaving) = (Vec::new(), Vec::new());
-    for edge @ [tail, head] in boundary(&cells.triangles) {
+    for edge @ [tail, head] in boundary(triangles) {
         if let Some(wall) = cleared(&edge, true, "its facets reach beyond the witnesses") {
             leaving.push((tail, wall.normal));
             arriving.push((head, wall.normal));
@@ -97,6 +122,12 @@ pub fn confirm(
 }
 
 impl Facet<'_> {
+    fn blended(&self, weights: &Weights, cells: &Cells, is_wall: bool) -> Interval {
+        let each = weights.iter();
+        each.map(|(&given, &weight)| self.rest(given, cells, is_wall) * weight)
+            .sum()
+    }
+
     /// How far a given witness is beyond it, or beyond its wall, but for the network's own n · S.
     fn rest(&self, k: usize, cells: &Cells, is_wall: bool) -> Interval {
         let witness = &cells.witnesses[k];

@@ -8,6 +8,7 @@
 //! | `quadratic` | A quadratic in a cell's weights is positive for every blend |
 //! | `links`, `energy`, `devices` | No series of blends takes a device or a store past its limits |
 //! | `network`, `physics` | Every blend keeps the network's limits, and its exchange is near a quadratic |
+//! | `comparison` | Or, on a tree with curves, the same by boxes of states |
 //! | `facets` | Some blend makes every point within the facets |
 //!
 //! It makes no choice that a prover could make otherwise, so evidence need hold only the claim. It may gain
@@ -16,6 +17,7 @@
 mod appeal;
 mod budget;
 mod claim;
+mod comparison;
 mod devices;
 mod energy;
 mod facets;
@@ -28,13 +30,17 @@ mod refused;
 mod retries;
 mod skeleton;
 
-use grid::Period;
+use std::sync::OnceLock;
+
+use grid::{Complex, Period};
 use summary::columns::Layout;
 
 pub use appeal::Appeal;
 pub use budget::Budget;
 pub use claim::{Cells, Claim, Comparison, Lines, Patch, Witness};
+use comparison::{Boxes, Tree};
 use energy::{Energy, Role};
+use facets::Facet;
 use network::Network;
 use numbers::{Interval, abs, most, up};
 use physics::{Blends, Effort, Exchanges, Tube};
@@ -56,6 +62,7 @@ pub struct Verifier<'a> {
     claim: &'a Claim<'a>,
     layout: Layout,
     network: Network,
+    tree: OnceLock<Result<Tree, Cause>>,
     energy: Energy<'a>,
     budget: Budget,
 }
@@ -78,6 +85,7 @@ impl<'a> Verifier<'a> {
         Ok(Self {
             energy: Energy::new(claim, links::read(summary, layout).ok_or_else(foreign)?)?,
             network: Network::new(day)?,
+            tree: OnceLock::new(),
             claim,
             layout,
             budget: Budget::default(),
@@ -94,11 +102,47 @@ impl<'a> Verifier<'a> {
         (self.confirm(period, cells)).map_err(|cause| Refused::Period { period, cause })
     }
 
+    /// The same, for a period that is proved by comparison networks.
+    pub fn compared_period(
+        &self,
+        period: usize,
+        cells: &Cells,
+        comparison: &Comparison,
+    ) -> Result<f64, Refused> {
+        (self.compare(period, cells, comparison)).map_err(|cause| Refused::Period { period, cause })
+    }
+
+    fn compare(&self, index: usize, cells: &Cells, comparison: &Comparison) -> Result<f64, Cause> {
+        let (day, skeleton) = (self.claim.day, Skeleton::new(cells)?);
+        let tree = self.tree.get_or_init(|| Tree::new(day));
+        let (tree, period) = (
+            tree.as_ref().map_err(Cause::clone)?,
+            (index, &day.period(index)),
+        );
+        let witnesses = self.fit(period, cells, &skeleton)?;
+        let boxes = Boxes::new((day, tree), period, (cells, &witnesses), comparison)?;
+        boxes.charge(&self.budget)?;
+        let moves = boxes.confirm()?;
+        self.check_tolerance(index, (cells, &skeleton), moves.play_mva)?;
+        let facets = facets::read(&self.claim.summary.periods[index], self.layout);
+        facets::confirm_boxes(&facets, cells, &boxes).map_err(|it| it.cause)?;
+        let mut rooms = self.rooms(index, &facets);
+        let drift = |axis| moves.drift(axis) * f64::from(self.claim.covers_drift);
+        match rooms.find(|&(axis, room)| !is_kept(drift(axis).into(), room)) {
+            Some((axis, _)) => Err(Cause::Limit(day.exchange.describe(axis))),
+            None => Ok(moves.play_mva),
+        }
+    }
+
     fn confirm(&self, index: usize, cells: &Cells) -> Result<f64, Cause> {
         let (day, mut skeleton) = (self.claim.day, Skeleton::new(cells)?);
         skeleton.budget = self.budget.clone();
         let period = (index, &day.period(index));
-        let witnesses = self.fit(period, cells, &skeleton)?;
+        let mut witnesses = self.fit(period, cells, &skeleton)?;
+        let used =
+            (witnesses.iter_mut().enumerate()).filter(|it| skeleton.vertices.contains_key(&it.0));
+        let mut outputs = Vec::from_iter(used.flat_map(|it| &mut it.1.outputs));
+        devices::fit_curves(day, period.1, &mut outputs)?;
         let needs_drift = self.claim.covers_drift && day.exchange.sides().next().is_some();
         let attempt = |skeleton: &Skeleton, parts: u32, effort: Effort, tube: &mut Tube| {
             let each =
@@ -139,13 +183,6 @@ impl<'a> Verifier<'a> {
             };
             devices::fit((day, &self.energy), period, role, &mut witnesses[k].outputs)?;
         }
-        let used =
-            (witnesses.iter_mut().enumerate()).filter(|it| skeleton.vertices.contains_key(&it.0));
-        devices::fit_curves(
-            day,
-            period.1,
-            &mut Vec::from_iter(used.flat_map(|it| &mut it.1.outputs)),
-        )?;
         Ok(witnesses)
     }
 
@@ -156,30 +193,55 @@ impl<'a> Verifier<'a> {
         (cells, skeleton): (&Cells, &Skeleton),
         exchange: &Exchanges,
     ) -> Result<(), Setback> {
-        let (claimed, limits) = (&self.claim.summary.periods[index], &self.claim.day.exchange);
-        let is_kept = |value: Interval, limit: f64| (value - limit).high <= ROUNDING_MVA;
-        let tolerance = claimed.tolerance_mva.unwrap_or(0.0);
-        let given = (skeleton.vertices.keys()).filter_map(|&k| cells.witnesses.get(k));
-        let nudge = up(most(given.map(|it| abs(it.nudge_mva))));
-        if !is_kept(
-            Interval::of(nudge) + exchange.play_mva() - tolerance,
-            FREE_NUDGE_MVA,
-        ) {
-            return Err(Cause::Facets("its witnesses miss by more than its tolerance").into());
-        }
-        let facets = facets::read(claimed, self.layout);
+        let day = self.claim.day;
+        self.check_tolerance(index, (cells, skeleton), exchange.play_mva())?;
+        let facets = facets::read(&self.claim.summary.periods[index], self.layout);
         facets::confirm(&facets, (cells, skeleton), exchange)?;
-        for (axis, limit) in limits.sides() {
-            let reach = Interval::of(facets::reach(&facets, axis));
-            if !is_kept(reach + tolerance + exchange.drift(axis), limit) {
+        for (axis, room) in self.rooms(index, &facets) {
+            if !is_kept(exchange.drift(axis).into(), room) {
                 // The drift takes its gains over whole stars, which shorter edges shrink. With knees, the band is halved instead.
-                let may_help =
-                    is_kept(reach + tolerance, limit) && !self.claim.day.period(index).has_ramps();
-                let edges = may_help
-                    .then(|| exchange.drifting(axis, skeleton, limit - (reach + tolerance).high));
-                return Err(Cause::Limit(limits.describe(axis)).at(edges.unwrap_or_default()));
+                let may_help = is_kept(Interval::ZERO, room) && !day.period(index).has_ramps();
+                let edges = may_help.then(|| exchange.drifting(axis, skeleton, room));
+                return Err(Cause::Limit(day.exchange.describe(axis)).at(edges.unwrap_or_default()));
             }
         }
         Ok(())
     }
+
+    fn check_tolerance(
+        &self,
+        index: usize,
+        (cells, skeleton): (&Cells, &Skeleton),
+        play_mva: f64,
+    ) -> Result<(), Cause> {
+        let given = (skeleton.vertices.keys()).filter_map(|&k| cells.witnesses.get(k));
+        let nudge = up(most(given.map(|it| abs(it.nudge_mva))));
+        match is_kept(
+            Interval::of(nudge) + play_mva - self.tolerance(index),
+            FREE_NUDGE_MVA,
+        ) {
+            true => Ok(()),
+            false => Err(Cause::Facets(
+                "its witnesses miss by more than its tolerance",
+            )),
+        }
+    }
+
+    /// The axis of each limit on the exchange, and the least room that the set and its tolerance leave there.
+    fn rooms(&self, index: usize, facets: &[Facet]) -> impl Iterator<Item = (Complex, f64)> {
+        self.claim.day.exchange.sides().map(move |(axis, limit)| {
+            let room = Interval::of(limit) - facets::reach(facets, axis) - self.tolerance(index);
+            (axis, room.low)
+        })
+    }
+
+    fn tolerance(&self, index: usize) -> f64 {
+        self.claim.summary.periods[index]
+            .tolerance_mva
+            .unwrap_or(0.0)
+    }
+}
+
+fn is_kept(value: Interval, limit: f64) -> bool {
+    (value - limit).high <= ROUNDING_MVA
 }

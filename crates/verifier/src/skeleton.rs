@@ -17,6 +17,9 @@ pub type Star = BTreeSet<usize>;
 /// Pairs of witnesses, the lower first.
 pub type Edges = BTreeSet<[usize; 2]>;
 
+/// A blend of the given witnesses.
+pub type Weights = BTreeMap<usize, f64>;
+
 #[derive(Clone, Default)]
 pub struct Skeleton {
     /// The pieces of each triangle with the poles.
@@ -26,7 +29,7 @@ pub struct Skeleton {
     /// Each two that share one, the lower first.
     pub edges: BTreeMap<[usize; 2], Star>,
     /// Each witness as a blend of the given ones. Up to 52 halvings deep, its weights are exact.
-    pub weights: Vec<BTreeMap<usize, f64>>,
+    pub weights: Vec<Weights>,
     /// Whether errors are followed outwards from each limit that fails, and a witness that fails has its edges blamed.
     pub is_last_resort: bool,
     pub budget: Budget,
@@ -71,13 +74,9 @@ impl Skeleton {
     pub fn halve(&mut self, edges: Edges) -> Option<()> {
         let mut cells = edges.first().map(|_| self.cells.clone())?;
         for edge in edges {
-            let mut weights = BTreeMap::new();
-            for (&given, weight) in edge.iter().flat_map(|&k| &self.weights[k]) {
-                *weights.entry(given).or_default() += 0.5 * weight;
-            }
             self.halved.push((edge, self.weights.len()));
             cut(&mut cells, (edge, self.weights.len()));
-            self.weights.push(weights);
+            self.weights.push(middle(&self.weights, edge));
             (cells.len() <= MOST_CELLS[usize::from(self.is_last_resort)]).then_some(())?;
         }
         self.join(cells);
@@ -123,12 +122,21 @@ impl Skeleton {
     }
 }
 
+pub fn middle(all: &[Weights], edge: [usize; 2]) -> Weights {
+    let mut weights = Weights::new();
+    for (&given, weight) in edge.iter().flat_map(|&k| &all[k]) {
+        *weights.entry(given).or_default() += 0.5 * weight;
+    }
+    weights
+}
+
 /// Each cell that has the edge gives way to two, with its middle in place of either end.
-fn cut(cells: &mut Vec<Vec<usize>>, (edge, middle): ([usize; 2], usize)) {
+pub fn cut(cells: &mut Vec<impl AsMut<[usize]> + Clone>, (edge, middle): ([usize; 2], usize)) {
     for index in 0..cells.len() {
-        if let [Some(j), Some(k)] = edge.map(|k| cells[index].iter().position(|&it| it == k)) {
+        let cell = cells[index].as_mut();
+        if let [Some(j), Some(k)] = edge.map(|k| cell.iter().position(|&it| it == k)) {
             let mut other = cells[index].clone();
-            (cells[index][j], other[k]) = (middle, middle);
+            (cells[index].as_mut()[j], other.as_mut()[k]) = (middle, middle);
             cells.push(other);
         }
     }

@@ -1,6 +1,6 @@
 //! A claim that can be worked out by hand, and has next to no slack. Its one battery is at the interface.
 
-use flexgate_verifier::{Cells, Claim, Verifier, Witness};
+use flexgate_verifier::{Cells, Claim, Comparison, Lines, Patch, Verifier, Witness};
 use grid::{Area, AreaFiles, Complex, Conditions, Day};
 use summary::columns::Layout;
 use summary::{Facets, Link, Period, Quality, Summary};
@@ -18,6 +18,7 @@ struct Draft {
     play: f64,
     covers_drift: bool,
     cells: Cells,
+    comparison: Comparison,
 }
 
 /// A load of 1 MW behind a branch with no loss to speak of, and 0.5 MWh to give and to take.
@@ -76,7 +77,32 @@ fn links() -> Vec<Link> {
     links
 }
 
+/// One sector, and one patch that has the middle of an edge too.
+fn comparison() -> Comparison {
+    let patch = |points: usize| Patch {
+        points: (0..5).chain(7..points + 2).collect(),
+        slices: vec![Lines {
+            tangents: vec![Complex::ZERO; 2],
+            credits: vec![[0.0; 2]; 2],
+            ..Lines::default()
+        }],
+        rounds: 2,
+    };
+    Comparison {
+        cuts: vec![[1, 2]],
+        sectors: vec![patch(5)],
+        patches: vec![patch(6)],
+    }
+}
+
+/// Both proofs must agree.
 fn verdict(change: impl FnOnce(&mut Draft)) -> Result<(), String> {
+    let [by_edges, by_boxes] = verdicts(change);
+    assert_eq!(by_edges.is_ok(), by_boxes.is_ok(), "{by_boxes:?}");
+    by_edges
+}
+
+fn verdicts(change: impl FnOnce(&mut Draft)) -> [Result<(), String>; 2] {
     let witness = |(p, q, energy_use)| Witness {
         outputs: [(); 2].map(|()| vec![Complex::new(p, q) / 2.0]),
         energy_use,
@@ -103,6 +129,7 @@ fn verdict(change: impl FnOnce(&mut Draft)) -> Result<(), String> {
             triangles: vec![[0, 1, 2], [0, 2, 3], [0, 3, 4], [0, 4, 1]],
             poles: vec![5, 6],
         },
+        comparison: comparison(),
     };
     change(&mut draft);
     let period = |(t, rows): (usize, Vec<Row>)| Period {
@@ -134,8 +161,10 @@ fn verdict(change: impl FnOnce(&mut Draft)) -> Result<(), String> {
         play: vec![draft.play],
         covers_drift: draft.covers_drift,
     };
-    (Verifier::new(&claim).and_then(|it| it.period(1, &draft.cells).map(drop)))
-        .map_err(|it| it.to_string())
+    let by_edges = Verifier::new(&claim).and_then(|it| it.period(1, &draft.cells));
+    let by_boxes =
+        Verifier::new(&claim).and_then(|it| it.compared_period(1, &draft.cells, &draft.comparison));
+    [by_edges, by_boxes].map(|it| it.map(drop).map_err(|it| it.to_string()))
 }
 
 /// Each change is refused with these words.
@@ -278,4 +307,34 @@ fn a_limit_on_the_exchange_needs_room_for_the_tolerance_and_the_drift() {
         it.day.exchange.ranges[0][1] = 2.19;
     };
     assert_refused("greatest exchange", &[further]);
+}
+
+#[test]
+fn a_comparison_must_cover_its_cells_with_lines_in_their_ranges() {
+    type Change = fn(&mut Comparison);
+    let changes: [(&str, Change); 12] = [
+        ("in no sector", |it| it.sectors[0].points.truncate(4)),
+        ("less energy use", |it| it.patches[0].points.truncate(5)),
+        ("its cuts", |it| it.cuts[0] = [1, 5]),
+        ("its cuts", |it| it.cuts[0] = [1, 7]),
+        ("its cuts", |it| it.cuts.extend((7..70).map(|k| [1, k]))),
+        ("a patch", |it| it.patches[0].points.push(8)),
+        ("a patch", |it| it.sectors[0].rounds = 0),
+        ("a patch", |it| it.sectors[0].slices.clear()),
+        ("its lines", |it| {
+            it.sectors[0].slices[0].credits[1][0] = 1.01
+        }),
+        ("its lines", |it| it.patches[0].slices[0].tangents.clear()),
+        ("its lines", |it| {
+            it.patches[0].slices[0].ramps.push([0.0; 2])
+        }),
+        ("voltage limit", |it| {
+            it.sectors[0].slices[0].tangents[1].re = f64::NAN
+        }),
+    ];
+    for (index, (words, change)) in changes.into_iter().enumerate() {
+        let [_, verdict] = verdicts(|it| change(&mut it.comparison));
+        let is_named = verdict.as_ref().is_err_and(|it| it.contains(words));
+        assert!(is_named, "{index}: {verdict:?}");
+    }
 }

@@ -14,7 +14,7 @@ mod state;
 mod sweep;
 mod terms;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod tube;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -130,8 +130,18 @@ impl Case {
         }
     }
 
-    pub fn solve(&self, Blend { weights, t, error }: &Blend) -> Solution {
-        let (day, [low, high]) = (&self.day, self.day.band);
+    pub fn solve(&self, blend: &Blend) -> Solution {
+        let (injections, voltage) = (self.injections(blend), self.voltage(blend));
+        newton_at_rest(&self.day, &self.period, &injections, voltage)
+            .expect("a confirmed blend has a solution")
+    }
+
+    pub fn voltage(&self, blend: &Blend) -> f64 {
+        self.day.band[0] + blend.t * (self.day.band[1] - self.day.band[0])
+    }
+
+    pub fn injections(&self, Blend { weights, t, error }: &Blend) -> Vec<Complex> {
+        let day = &self.day;
         let output = |(it, device): (usize, &grid::Flexible)| {
             let own =
                 |witness: &Witness| witness.outputs[0][it] * (1.0 - t) + witness.outputs[1][it] * t;
@@ -143,14 +153,11 @@ impl Case {
                 .map(|(k, weight)| own(k) * weight)
                 .sum();
             let has = self.period.p_max[it] * (1.0 - error.1 * day.forecast_error.solar);
-            Complex::new(
-                if device.kind.is_weather() {
-                    asked.re.min(has)
-                } else {
-                    asked.re
-                },
-                asked.im,
-            )
+            let p = match device.kind.is_weather() {
+                true => asked.re.min(has),
+                false => asked.re,
+            };
+            Complex::new(p, device.curve.as_ref().map_or(asked.im, |it| it.at(p)))
         };
         let mut injections = day.injections(
             &self.period,
@@ -162,8 +169,7 @@ impl Case {
         for (injection, surplus) in injections.iter_mut().zip(&self.period.surplus) {
             *injection += error.0.norm() * (1.0 - error.1) * surplus;
         }
-        newton_at_rest(day, &self.period, &injections, low + t * (high - low))
-            .expect("a confirmed blend has a solution")
+        injections
     }
 }
 

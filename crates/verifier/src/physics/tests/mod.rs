@@ -1,7 +1,7 @@
 //! Holds each step against what it bounds, on networks so weak that every part of a bound counts.
 
 pub mod budget;
-mod cases;
+pub mod cases;
 mod exclusion;
 mod halving;
 mod outwards;
