@@ -53,6 +53,8 @@ pub struct InputFile {
 pub struct LateFile {
     pub revision: Revision,
     pub digest: Digest,
+    /// The version of the set that added it.
+    pub version: u64,
 }
 
 /// Makes the version after `previous`. A majority holds each new file.
@@ -95,6 +97,10 @@ impl InputFile {
             && (self.late.len() < MAX_LATE || self.late[0].revision < revision)
     }
 
+    pub fn has_late(&self, revision: Revision, digest: Digest) -> bool {
+        (self.late.iter()).any(|it| (it.revision, it.digest) == (revision, digest))
+    }
+
     fn add_late(&mut self, late: LateFile) {
         let place = self.late.partition_point(|it| it.revision < late.revision);
         self.late.insert(place, late);
@@ -105,14 +111,15 @@ impl InputFile {
 impl Delivered {
     fn is(&self, file: &InputFile) -> bool {
         match self.is_late {
-            true => self.as_late().is_some_and(|it| file.late.contains(&it)),
+            true => {
+                (self.as_late()).is_some_and(|(revision, digest)| file.has_late(revision, digest))
+            }
             false => (self.revision, self.digest) == (Some(file.revision), file.digest),
         }
     }
 
-    fn as_late(&self) -> Option<LateFile> {
-        let (revision, digest) = (self.revision.filter(|_| self.is_late)?, self.digest?);
-        Some(LateFile { revision, digest })
+    fn as_late(&self) -> Option<(Revision, Digest)> {
+        self.revision.filter(|_| self.is_late).zip(self.digest)
     }
 
     fn check_late(&self, name: &str, by: &str, file: Option<&InputFile>) -> Result<(), Refusal> {
@@ -123,9 +130,8 @@ impl Delivered {
             Malformed,
             "a late file needs content and a revision, and only a scheduler delivers one"
         );
-        let fits = |(file, late): (_, LateFile)| {
-            self.is(file) || InputFile::has_room_for_late(file, late.revision)
-        };
+        let fits =
+            |(file, (revision, _))| self.is(file) || InputFile::has_room_for_late(file, revision);
         require!(
             file.zip(late).is_some_and(fits),
             Revision,
@@ -161,6 +167,16 @@ impl Inputs {
 
     pub fn digests(&self) -> impl Iterator<Item = (&String, Digest)> {
         (self.files.iter()).filter_map(|(name, file)| Some((name, file.digest?)))
+    }
+
+    /// The files that came with this version.
+    pub fn new_digests(&self) -> Vec<Digest> {
+        let standing = (self.files.values()).filter_map(|it| Some((it.version, it.digest?)));
+        let late = self.files.values().flat_map(|it| &it.late);
+        let all = standing.chain(late.map(|it| (it.version, it.digest)));
+        all.filter(|it| it.0 == self.version)
+            .map(|it| it.1)
+            .collect()
     }
 
     /// Gives [`Reply::Repeat`] for a delivery that has been made, and whose files still stand.
@@ -246,8 +262,12 @@ impl Ledger {
         (deliver.changes).retain(|name, change| !files.get(name).is_some_and(|it| change.is(it)));
         for (name, change) in deliver.changes {
             let file = self.inputs.files.entry(name).or_default();
-            if let Some(late) = change.as_late() {
-                file.add_late(late);
+            if let Some((revision, digest)) = change.as_late() {
+                file.add_late(LateFile {
+                    revision,
+                    digest,
+                    version,
+                });
                 continue;
             }
             // History passes over a delivery that was undone, so that must not take the late ones with it.
@@ -328,7 +348,11 @@ fn only_the_highest_late_files_are_kept() {
     for revision in (1..200).map(|it| Revision::numbered(it * 7 % 200)) {
         if file.has_room_for_late(revision) {
             let digest = Digest::of(&[]);
-            file.add_late(LateFile { revision, digest });
+            file.add_late(LateFile {
+                revision,
+                digest,
+                version: 1,
+            });
         }
     }
     let kept = file.late.iter().map(|it| it.revision.number);

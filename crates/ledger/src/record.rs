@@ -101,10 +101,7 @@ impl Record {
         match self {
             Self::Version { version, .. } => vec![version.digest],
             Self::Ended(ended) => ended.schedule.iter().map(|it| it.payload).collect(),
-            _ => self.inputs().map_or(Vec::new(), |inputs| {
-                let new = (inputs.files.values()).filter(|it| it.version == inputs.version);
-                new.filter_map(|file| file.digest).collect()
-            }),
+            _ => self.inputs().map_or(Vec::new(), |it| it.new_digests()),
         }
     }
 

@@ -216,7 +216,7 @@ structs! {
     Published = Published { id, payload, scheduler, areas, on_fallback, inputs, alarms }
     Inputs = Inputs { version, files }
     InputFile = InputFile { digest, bytes, version, by, revision, dated, former, late }
-    LateFile = LateFile { revision, digest }
+    LateFile = LateFile { revision, digest, version }
     Frozen = Frozen { cycle, refreezes, areas }
     FrozenArea = FrozenArea { basis, fallback, ties, terms, drift_mva }
     AreaView = AreaView {

@@ -73,3 +73,24 @@ async fn an_operator_cannot_tell_a_right_guess_at_a_file_from_a_wrong_one() {
     }
     exchange.client("viewer:v").fetch(&guess).await.unwrap();
 }
+
+#[tokio::test]
+async fn history_names_a_late_file_once_so_that_it_is_repaired_and_backed_up() {
+    let exchange = Exchange::new().await;
+    let scheduler = exchange.client("scheduler:1");
+    for (previous, (number, is_late)) in (0..).zip([(3, false), (1, true), (2, true)]) {
+        let change = FileChange {
+            content: Some(vec![number].into()),
+            revision: Some(ledger::Revision::numbered(number.into())),
+            dated: START,
+            is_late,
+        };
+        let changes = [("profiles".into(), change)].into();
+        scheduler.deliver_inputs(previous, changes).await.unwrap();
+    }
+    let records = (exchange.replica)
+        .history(ledger::Shelf::Inputs, &[0..=9], 9, |_| true)
+        .await;
+    let named = Vec::from_iter(records.unwrap().iter().flat_map(ledger::Record::payloads));
+    assert_eq!(named, [3, 1, 2].map(|it| Digest::of(&[it])));
+}

@@ -119,8 +119,7 @@ impl Desk {
             return Ok(Place::Idle);
         };
         let there = self.lineup(file, shared).await?;
-        let is_late = |it: &ledger::LateFile| (it.revision, it.digest) == (revision, id.digest);
-        if there.0.get(&revision) == Some(&rows) || file.late.iter().any(is_late) {
+        if there.0.get(&revision) == Some(&rows) || file.has_late(revision, id.digest) {
             let standing = there.0.get(&file.revision);
             let is_ahead = standing.is_none_or(|it| it.span.start < rows.span.start);
             self.keep_forecasts(Lineup([(revision, rows)].into()));
