@@ -7,6 +7,7 @@ mod confine;
 mod enrolment;
 mod meter_log;
 mod metering;
+mod plans;
 mod publisher;
 mod reporter;
 mod site;
@@ -27,7 +28,7 @@ pub use enrolment::{Tie, first_fallback, limits, sections, terms};
 pub use meter_log::{MeterLog, MeterRows, RegistryProgress};
 pub use site::next_gate;
 pub use site::{
-    Files, Input, Pass, Progress, Proof, Rejection, Saved, Setting, Site, Study, Unheeded,
+    Files, Input, Pass, Plan, Progress, Proof, Rejection, Saved, Setting, Site, Study, Unheeded,
 };
 
 /// The pause after a call or a write fails for a reason that time may cure.

@@ -79,6 +79,7 @@ impl<S: Site> Agent<'_, S> {
         tokio::select! {
             biased;
             stop = self.answer_tasks(&sent) => stop,
+            never = self.pass_on_plans(&sent.version) => match never {},
             never = self.archive_proofs(&sent.archived_before) => match never {},
         }
     }

@@ -133,6 +133,9 @@ pub struct Study<Day> {
     pub day: Day,
 }
 
+/// When the first period starts, and each period's exchange with every device on its plan.
+pub type Plan = (Timestamp, Vec<[f32; 2]>);
+
 pub struct Proof {
     /// The encoded summary.
     pub summary: Vec<u8>,
@@ -273,6 +276,11 @@ pub trait Site: Send + Sync {
         day: &Self::Day,
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> impl Future<Output = Result<Proof, String>> + Send;
+
+    /// Changes as work on each summary begins, if the site can tell its plan that early.
+    fn plans(&self) -> Option<watch::Receiver<Plan>> {
+        None
+    }
 
     fn progress(&self, files: Files, progress: Progress);
 

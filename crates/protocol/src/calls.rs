@@ -77,6 +77,7 @@ calls! {
     Heartbeat(Heartbeat) -> Health;
     Declare(Declare) -> Done;
     Withdraw(Withdraw) -> Done;
+    SendPlan(Plan) -> Done;
     Submit(Upload) -> Done;
     Switch(Switch) -> Done;
     SetAlarms(SetAlarms) -> Done;
@@ -92,6 +93,7 @@ calls! {
     ConfirmLeap(ledger::ConfirmLeap) -> Done;
     Ping(Ping) -> Health;
     ListReleases(ListReleases) -> Releases;
+    WatchPlans(WatchPlans) -> Plans;
     ListRevocations(ListRevocations) -> Revocations;
     Renew(Renew) -> Certified;
     Watch(Watch) -> AreaView;
@@ -143,6 +145,11 @@ plain! {
     Submission {
         version: u64, cycle: u64, ties: BTreeMap<String, String>, terms: Terms, payload: Bytes
     }
+    /// What an area expects its next summary's [`summary::Period::plan`]s to be. Nothing proves it, and
+    /// it is void once a version above `replaces` is saved.
+    Plan { stamp: Stamp, cycle: u64, replaces: u64, periods: Vec<[f32; 2]> }
+    WatchPlans { after: u64, wait_ms: u32 }
+    Plans { plans: Vec<Plan>, last: u64 }
     /// A schedule to publish.
     Offer { refreezes: u32, payload: Bytes, inputs: Option<u64> }
     Heartbeat { area: String, incarnation: u64 }
@@ -230,6 +237,14 @@ pub struct Health {
     pub cluster: String,
     /// Empty from 0.5.0 or earlier.
     pub release: String,
+}
+
+impl Plan {
+    /// Whether its area sent it after the other.
+    pub fn follows(&self, other: &Self) -> bool {
+        let place = |it: &Self| (it.cycle, it.stamp.incarnation, it.stamp.counter);
+        place(self) > place(other)
+    }
 }
 
 impl Span {

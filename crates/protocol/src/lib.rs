@@ -23,7 +23,7 @@ pub mod web;
 mod wire;
 
 pub use calls::{Health, Member, Span, Submission};
-pub use client::{Client, Connection, History, Session, Survey, Vetted};
+pub use client::{Client, Connection, History, PlanWatch, Session, Survey, Vetted};
 pub use error::Error;
 pub use grpc::{Grpc, Resolver, Trunk, pair, serve};
 pub use identity::{Caller, Credentials, Identity, Role, read_serial};

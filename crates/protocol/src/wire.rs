@@ -38,6 +38,18 @@ impl Wire<Bytes> for Vec<u8> {
     }
 }
 
+impl Wire<Vec<f32>> for Vec<[f32; 2]> {
+    fn pack(self) -> Vec<f32> {
+        self.into_flattened()
+    }
+    fn unpack(wire: Vec<f32>) -> Result<Self, String> {
+        match wire.as_chunks() {
+            (pairs, []) => Ok(pairs.into()),
+            _ => Err("each period needs two numbers".into()),
+        }
+    }
+}
+
 macro_rules! as_text {
     ($($type:ty),*) => {$(
         impl Wire<String> for $type {
@@ -239,6 +251,9 @@ structs! {
     NoteInputs = NoteInputsRequest { stamp, inputs }
     Heartbeat = HeartbeatRequest { area, incarnation }
     Withdraw = WithdrawRequest { stamp, uncertified, cause }
+    Plan = Plan { stamp, cycle, replaces, periods }
+    WatchPlans = WatchPlansRequest { after, wait_ms }
+    Plans = Plans { plans, last }
     SetAlarms = SetAlarmsRequest { stamp, alarms }
     Submission = Submission { version, cycle, ties, terms, payload }
     DeliverInputs = DeliverInputsRequest { previous, changes }

@@ -37,6 +37,12 @@ pub struct WarmStart {
 }
 
 impl WarmStart {
+    /// Each period's exchange on plan, as its summary will have it. The run then needn't solve them.
+    pub fn plan(&mut self, day: &Day) -> Vec<[f32; 2]> {
+        let plans = self.plans.move_to(day).into_iter();
+        Vec::from_iter(plans.map(|it| [it.exchange.re as f32, it.exchange.im as f32]))
+    }
+
     /// The stores' usual shares of their power. They last for a while, since they set the classes,
     /// and new classes would call for a new proof of every period.
     pub(crate) fn usual_shares(

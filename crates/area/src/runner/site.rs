@@ -310,6 +310,10 @@ impl Site for StationRunner {
         self.blocking(move |station| station.study(&setting)).await
     }
 
+    fn plans(&self) -> Option<tokio::sync::watch::Receiver<agent::Plan>> {
+        Some(self.solver.plan.subscribe())
+    }
+
     async fn summarise(
         self: &Arc<Self>,
         case: &Case,

@@ -24,7 +24,7 @@ pub struct KnownPlans(BTreeMap<[u8; 32], Planned>);
 
 impl KnownPlans {
     /// Moves on to a day, and returns each period's plan.
-    pub(super) fn move_to(&mut self, day: &Day) -> Vec<Planned> {
+    pub fn move_to(&mut self, day: &Day) -> Vec<Planned> {
         let keys = day.plan_digests();
         let new = Vec::from_iter((0..day.periods).filter(|&it| !self.0.contains_key(&keys[it])));
         let mut found = solve(day, &new).into_iter();

@@ -9,6 +9,7 @@ mod inputs;
 mod lists;
 mod members;
 mod orders;
+mod plans;
 mod reads;
 mod renewal;
 mod retry;
@@ -29,6 +30,7 @@ use serde_json::{Value, json};
 use summary::Schedule;
 
 pub use history::History;
+pub use plans::PlanWatch;
 pub use session::Session;
 pub use survey::Survey;
 

@@ -18,7 +18,7 @@ use serde_json::json;
 use summary::{Digest, ScheduleId};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
-use crate::calls::{Call, HEARTBEAT, Heartbeat, Upload, With};
+use crate::calls::{Call, HEARTBEAT, Heartbeat, Plan, Upload, With};
 use crate::{Client, Error, Submission, patch};
 
 const BEAT_LIMIT: Duration = HEARTBEAT.saturating_mul(3);
@@ -231,6 +231,26 @@ impl Session {
         };
         let line = json!({"op": "withdraw", "area": self.area});
         self.client.write(line, withdraw).await.map(drop)
+    }
+
+    /// Makes one attempt, and never moves the client to another replica.
+    pub async fn send_plan(
+        &self,
+        cycle: u64,
+        replaces: u64,
+        periods: Vec<[f32; 2]>,
+    ) -> Result<(), Error> {
+        let plan = Plan {
+            stamp: self.stamp(),
+            cycle,
+            replaces,
+            periods,
+        };
+        let client = self.client.giving_up_after(BEAT_LIMIT);
+        client
+            .call_at(&client.replicas.home(), plan)
+            .await
+            .map(drop)
     }
 
     /// Replaces the area's alarms, each a topic and what is wrong. They outlast a restart.

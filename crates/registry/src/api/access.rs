@@ -13,10 +13,10 @@ fn roles(method: Method) -> &'static [Role] {
     match method {
         Ping | ListRevocations | ListReleases => &Role::ALL,
         Start | Claim | Heartbeat | Declare | Withdraw | Submit | SetAlarms | NoteInputs
-        | AddReadings | Report => &[Area],
+        | AddReadings | Report | SendPlan => &[Area],
         Renew => &[Area, Operator, Scheduler, Viewer],
         Switch => &[Area, Admin],
-        Publish => &[Scheduler],
+        Publish | WatchPlans => &[Scheduler],
         DeliverInputs | Delay | Close | Skip | Redate => &[Scheduler, Admin],
         // These hold every area's price, and the transmission grid.
         ReadFrozen | ReadInputs => &[Scheduler, Admin, Viewer],

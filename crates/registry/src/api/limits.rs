@@ -134,7 +134,8 @@ impl Limits {
 fn cost(method: Method) -> f64 {
     use Method::*;
     match method {
-        Ping | Heartbeat | ListRevocations | Watch | WatchFleet | Receive | ReadSetpoints => 1.0,
+        Ping | Heartbeat | ListRevocations | Watch | WatchFleet | Receive | ReadSetpoints
+        | SendPlan => 1.0,
         _ => 10.0,
     }
 }

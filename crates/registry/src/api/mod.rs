@@ -10,6 +10,7 @@ mod lane;
 mod limits;
 mod lists;
 mod lobby;
+mod plans;
 mod reads;
 mod releases;
 mod renewal;
@@ -46,6 +47,7 @@ pub struct Service {
     lobby: Arc<Lobby>,
     schedulers: Arc<Schedulers>,
     callers: Arc<releases::Callers>,
+    plans: plans::Board,
     keys: Option<Credentials>,
 }
 
@@ -66,6 +68,7 @@ impl Service {
             lobby: Lobby::new().into(),
             schedulers: Arc::default(),
             callers: Arc::default(),
+            plans: plans::Board::default(),
             keys: None,
         }
     }
@@ -155,6 +158,8 @@ impl<'a> Visit<'a> {
             Method::Declare => run(body, move |call| self.declare(call)),
             Method::AddReadings => run(body, move |call| self.add_readings(call)),
             Method::Withdraw => run(body, move |call| self.withdraw(call)),
+            Method::SendPlan => run(body, move |call| self.send_plan(call)),
+            Method::WatchPlans => run(body, move |call| self.watch_plans(call)),
             Method::Submit => run(body, move |call| self.submit(call)),
             Method::Switch => run(body, move |call| self.switch(call)),
             Method::NoteInputs => run(body, move |call| self.note_inputs(call)),

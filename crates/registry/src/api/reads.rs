@@ -16,7 +16,7 @@ use super::Visit;
 use crate::Missing;
 use crate::consensus::Topic;
 
-const MAX_WAIT: Duration = Duration::from_mins(1);
+pub(super) const MAX_WAIT: Duration = Duration::from_mins(1);
 
 impl Visit<'_> {
     pub async fn ping(

@@ -10,5 +10,6 @@ mod limits;
 mod lists;
 mod outage;
 mod parties;
+mod plans;
 mod releases;
 mod statements;

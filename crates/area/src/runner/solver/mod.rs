@@ -48,6 +48,8 @@ const MOST_AGAIN: usize = 3;
 pub struct Solver {
     /// How many proofs' pages are being synced.
     pub securing: tokio::sync::watch::Sender<usize>,
+    /// That of the last run to begin.
+    pub plan: tokio::sync::watch::Sender<agent::Plan>,
     /// The folder that evidence is spooled to.
     pub pages: PathBuf,
     pub board: Board,
@@ -78,6 +80,7 @@ impl Solver {
         settings.tolerance = config.tolerance.unwrap_or(settings.tolerance);
         Self {
             securing: Default::default(),
+            plan: Default::default(),
             pages: config.state.join(PAGES),
             board: if has_threads {
                 Board::of_this_machine()
@@ -210,6 +213,8 @@ impl Solver {
         mut coarse: Option<oneshot::Sender<Proof>>,
     ) -> anyhow::Result<Certified> {
         let mut warm = lock(&self.warm);
+        // Before its turn, so that the schedulers can start on the whole fleet's plans.
+        (self.plan).send_replace((case.day.start, warm.plan(&case.day)));
         self.packs.remove_unused();
         pace.set_up();
         pace.await_turn()?;

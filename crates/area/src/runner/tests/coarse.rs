@@ -87,3 +87,25 @@ async fn a_reading_that_the_coarse_summary_does_not_cover_gets_another() {
     let evidence = certificate::Evidence::from_bytes(&index, Some(&solver.pages)).unwrap();
     assert!(certificate::covers(&read.day, &summary, &evidence));
 }
+
+#[tokio::test]
+async fn its_plan_is_told_before_its_turn_and_is_that_of_its_summary() {
+    let (rig, case) = Rig::with_whole_day().await;
+    let mut solver = Solver::new(&rig.station.config, true);
+    solver.board = Board::in_folder(&rig.folder, 1).patient();
+    let mut other = solver.board.claim(Duration::ZERO);
+    assert!(other.renew(Urgency::FirstSummary));
+
+    let (mut plans, solver) = (solver.plan.subscribe(), Arc::new(solver));
+    let full = tokio::spawn(async move { solver.summarise(case, None, None).await });
+    let told = tokio::time::timeout(Duration::from_mins(2), plans.changed()).await;
+    told.expect("it has told no plan").unwrap();
+    drop(other);
+    let proof = full.await.unwrap().unwrap();
+    let periods = summary::Summary::decode(&proof.summary).unwrap().periods;
+    let (start, told) = plans.borrow().clone();
+    assert_eq!((start, told.len()), (periods[0].start, periods.len()));
+    for (told, saved) in told.iter().zip(&periods) {
+        assert!((0..2).all(|it| (f64::from(told[it]) - saved.plan[it]).abs() < 1e-6));
+    }
+}
