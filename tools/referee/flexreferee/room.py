@@ -5,8 +5,9 @@ import numpy as np
 from scipy.sparse.linalg import splu
 
 from .area import Area
+from .errors import follower_errors
 from .model import Program, Snapshot
-from .network import Floats
+from .network import Complexes, Floats
 
 
 class Room:
@@ -26,14 +27,28 @@ class Room:
         area, period = self._area, self._period
         p, real, imag = (np.array(part).ravel() for part in self._read(solution))
         voltages = real + 1j * imag
-        lacks = area.shortfalls(np.tile(p.astype(complex), (period + 1, 1)))[period, 1:]
+        lacks = area.shortfalls(p, period)[1:]
         plants = np.flatnonzero(lacks)
         turns = np.exp(-1j * np.angle(self._limits.rows @ voltages))
         slopes = (turns[:, None] * self._responses[:, plants] / voltages[1:][plants].conj()).real
         moves = np.hstack([-lacks[plants] * slopes, area.surpluses[period, 1:][plants] * slopes])
         by_loads = self._sizes @ (area.load_errors[period] / abs(voltages))[1:]
-        self._below = by_loads - np.minimum(moves, 0).sum(axis=1)
-        self._above = by_loads + np.maximum(moves, 0).sum(axis=1)
+        falls, rises = self._by_followers(p, voltages, turns)
+        self._below = by_loads - np.minimum(moves, 0).sum(axis=1) + falls
+        self._above = by_loads + np.maximum(moves, 0).sum(axis=1) + rises
+
+    def _by_followers(
+        self, p: Floats, voltages: Complexes, turns: Complexes
+    ) -> tuple[Floats, Floats]:
+        """Q follows a miss in P. That Q(U) and P(U) push back against errors is left out."""
+        bus, changes = self._area.followers.bus, follower_errors(self._area, p, self._period)
+        own = np.flatnonzero(changes.any(axis=0) & (bus > 0))
+        slopes = turns[:, None] * self._responses[:, bus[own] - 1] / voltages[bus[own]].conj()
+        falls = rises = np.zeros(slopes.shape)
+        for change in changes[:, own]:
+            moves = (slopes * change.conj()).real
+            falls, rises = np.maximum(falls, -moves), np.maximum(rises, moves)
+        return falls.sum(axis=1), rises.sum(axis=1)
 
     def leave(self, lower: Floats, upper: Floats) -> None:
         """Changes the bounds of a program's constraints."""
