@@ -175,7 +175,8 @@ fn regulated(seed: u64) -> AreaFiles {
 fn split_streets(random: &mut ChaCha8Rng) -> AreaFiles {
     let (mut buses, mut branches) = (String::new(), String::new());
     let mut devices = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,profile,q_of_p,q_of_u\n".to_owned();
-    for [a, b, c] in [[2, 3, 4], [5, 6, 7]] {
+    let curves = ["0.5:0 1.5:-0.8 2.5:-0.8 3:-0.5", "2:0 4:-1.5"];
+    for ([a, b, c], curve) in [[2, 3, 4], [5, 6, 7]].into_iter().zip(curves) {
         branches += &format!("1 {a} 0.01 0.3 0 40 0 0 1 0 1 -360 360;\n");
         for (from, to) in [(a, b), (b, a), (b, c)] {
             let [r, x, charging] = [0.4, 0.4, 0.02].map(|it| it * random.random_range(0.3..1.0));
@@ -186,7 +187,7 @@ fn split_streets(random: &mut ChaCha8Rng) -> AreaFiles {
         }
         devices += &format!(
             "l{b},{b},load,3,1,,,,,\nb{b},{b},battery,4,3,40,0.5,,,\n\
-             s{c},{c},solar,4,,,,sun,0.5:0 1.5:-0.8 2.5:-0.8 3:-0.5,\nu{c},{c},solar,2,,,,sun,,1.0:0 1.02:-1\n"
+             s{c},{c},solar,4,,,,sun,{curve},\nu{c},{c},solar,2,,,,sun,,1.0:0 1.02:-1\n"
         );
     }
     AreaFiles {
