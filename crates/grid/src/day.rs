@@ -46,6 +46,7 @@ pub struct Day {
     pub forecast_error: ForecastError,
     /// Whether plants are held below their forecast by its error, so that only fixed devices can fall short.
     pub(crate) is_held_firm: bool,
+    pub(crate) is_compared: bool,
     /// Whether any load or device has one. It only saves looking.
     pub(crate) has_curves: bool,
     pub(crate) loads: Shared<Vec<Load>>,
@@ -92,6 +93,9 @@ pub struct Flexible {
     /// Its own range of P, where `p_min` and `p_max` are cut to leave room for a Q(U) curve.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) whole_range: Option<[f64; 2]>,
+    /// Whether a set may ask it for any P, though its curve bends. Only a [compared](Day::is_compared) day's may.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub crosses_knees: bool,
 }
 
 /// A fixed injection.
@@ -196,7 +200,8 @@ impl Flexible {
     /// outputs stays on a curve only if no knee lies between them.
     #[inline]
     pub fn least_offered(&self, least: f64, most: f64) -> f64 {
-        (self.curve.as_ref()).map_or(least, |it| it.straight_from(most).max(least))
+        let curve = self.curve.as_ref().filter(|_| !self.crosses_knees);
+        curve.map_or(least, |it| it.straight_from(most).max(least))
     }
 
     /// The most active power that it draws in any period.
@@ -289,6 +294,12 @@ impl Flexible {
 impl Day {
     pub fn middle_voltage(&self) -> f64 {
         self.band[0].midpoint(self.band[1])
+    }
+
+    /// Whether its sets are proved by comparison networks, as those of a tree with curves are. Before 0.6.0 none were.
+    #[inline]
+    pub fn is_compared(&self) -> bool {
+        self.is_compared
     }
 
     /// Whether the limits must leave room for injections that nobody knows: forecast errors, or switched shunts.
@@ -497,6 +508,7 @@ impl Day {
             devices,
             forecast_error,
             is_held_firm,
+            is_compared,
             responders,
             loads,
             has_curves: _,
@@ -510,7 +522,7 @@ impl Day {
             wiring: _,
         } = self;
         let terms = (
-            (covers_drift, covers_surplus),
+            (covers_drift, covers_surplus, is_compared),
             band,
             exchange,
             outer_limits,
@@ -556,7 +568,7 @@ impl Day {
         let times = (self.start, self.periods);
         let digest = digest_of(&(self.wiring, settings, times, &self.stores, &self.profiles));
         // A day that means what it meant to 0.5.0 keeps its digest, and so its summary.
-        match self.has_surplus() {
+        match self.has_surplus() || self.is_compared {
             true => digest_of(&digest),
             false => digest,
         }

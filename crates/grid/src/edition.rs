@@ -77,6 +77,8 @@ pub(crate) struct Meaning {
     pub spare_conditions: bool,
     /// That a substation's last tap need only lift its busbar a little above the bottom of the band.
     pub low_lift: bool,
+    /// That a tree with curves is proved by comparison networks. Either proof is as safe.
+    pub comparison: bool,
 }
 
 impl Edition {
@@ -111,6 +113,7 @@ impl Edition {
             surplus: now,
             spare_conditions: now,
             low_lift: now,
+            comparison: now,
         }
     }
 }
@@ -191,6 +194,7 @@ impl AreaFiles {
             let meaning = Meaning {
                 percent_slips: false,
                 erring_taps,
+                comparison: proved.is_compared,
                 ..meaning
             };
             Area::parse_as(self, meaning)?.day(conditions)

@@ -77,7 +77,8 @@ impl Day {
 
     /// The knee at the bottom of a plant's stretch, if it can go further down.
     fn next_knee(&self, period: usize, device: usize) -> Option<f64> {
-        let mut knees = self.devices[device].curve.as_ref()?.knees();
+        let own = Some(&self.devices[device]).filter(|it| !it.crosses_knees)?;
+        let mut knees = own.curve.as_ref()?.knees();
         let (least, most) = (
             self.range(period, device).0,
             self.most_on_offer(period, device),

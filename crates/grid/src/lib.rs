@@ -13,6 +13,7 @@ mod band;
 mod batch;
 pub mod cache;
 mod circuit;
+mod comparison;
 mod curve;
 mod day;
 mod device;

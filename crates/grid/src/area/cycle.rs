@@ -86,6 +86,7 @@ impl Area {
             stores: wiring.stores.iter().map(store).collect(),
             devices,
             is_held_firm: false,
+            is_compared: wiring.is_compared,
             has_curves: wiring.has_curves,
             forecast_error: self
                 .settings

@@ -6,7 +6,7 @@ use crate::{Edition, Error, Meaning, Result, limits};
 type Switch = fn(&mut Meaning) -> &mut bool;
 
 /// All that 0.4.0 lacked, and that bears on a day or can refuse files.
-const SWITCHES: [Switch; 14] = [
+const SWITCHES: [Switch; 15] = [
     |it| &mut it.spare_curves,
     |it| &mut it.curve_slips,
     |it| &mut it.least_outputs,
@@ -21,6 +21,7 @@ const SWITCHES: [Switch; 14] = [
     |it| &mut it.surplus,
     |it| &mut it.spare_conditions,
     |it| &mut it.low_lift,
+    |it| &mut it.comparison,
 ];
 
 impl Area {

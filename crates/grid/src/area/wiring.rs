@@ -33,6 +33,7 @@ pub(super) struct Wiring {
     pub exchange: ExchangeLimits,
     pub outer_limits: Shared<OuterLimits>,
     pub has_curves: bool,
+    pub is_compared: bool,
     pub loads: Shared<Vec<Load>>,
     pub responders: Shared<Vec<Responder>>,
     pub devices: Shared<Vec<Flexible>>,
@@ -128,6 +129,8 @@ impl Area {
             Error::new(&self.circuit.file, &network.buses[bus].name, cause)
         })?;
         response::measure_feedback(&mut responders, (&network, &flow), self.band()[0])?;
+        let is_compared = self.circuit.meaning.comparison
+            && crate::comparison::choose(&network, &responders, &mut devices);
         let presumed = |links: &[usize]| {
             let links = links.iter().map(|&at| &self.circuit.links[at]);
             let links = links.filter(|it| it.changes_taps(0) && it.drive == Drive::Presumed);
@@ -149,6 +152,7 @@ impl Area {
             }
             .into(),
             has_curves: has_curves(&loads, &devices),
+            is_compared,
             network: network.into(),
             split_busbars: energised.split_busbars,
             strides: energised.strides,
@@ -232,6 +236,7 @@ fn per_unit<'a>(
         keeps_its_limit: has_ranges && device.kind == Kind::Chp,
         curve: curve(device, base),
         whole_range: None,
+        crosses_knees: false,
     };
     if let Some(curve) = &flexible.curve {
         // A share of what is available is at most 1.

@@ -113,7 +113,8 @@ table!(Flexible {
     q_profile: "q_profile",
     keeps_its_limit: "keeps_its_limit",
     curve: "q_of_p",
-    whole_range: "whole_range"
+    whole_range: "whole_range",
+    crosses_knees: "crosses_knees"
 });
 table!(ExchangeLimits {
     ranges: "ranges",
@@ -159,6 +160,7 @@ impl Day {
             stores,
             forecast_error,
             is_held_firm,
+            is_compared,
             has_curves: _,
             loads,
             responders,
@@ -181,6 +183,7 @@ impl Day {
         let (mut wiring, mut cycle) = (Columns::default(), Columns::default());
         wiring.put("base_mva", &[base_mva]);
         wiring.put("core", &[core]);
+        wiring.put("is_compared", &[is_compared]);
         wiring.put("split_busbars", &[split_busbars]);
         wiring.put("outer_currents", &[currents]);
         Table::put(&mut wiring, "bus", buses);
@@ -305,6 +308,7 @@ fn read(columns: &mut Columns) -> Option<Day> {
         stores: stores(columns, &devices, &profiles)?,
         forecast_error: ForecastError::take(columns, "forecast_error")?.pop()?,
         is_held_firm: columns.take_one("is_held_firm")?,
+        is_compared: columns.take_one("is_compared")?,
         has_curves: has_curves(&loads, &devices),
         wiring: [0; 32],
         responders: responders.into(),
@@ -332,6 +336,10 @@ fn is_physical(day: &Day) -> bool {
     (day.network.base_mva > 0.0 && load >= 0.0 && solar >= 0.0)
         // Only releases that stored no day proved these easier ones.
         && (day.covers_drift && !day.is_held_firm)
+        && match day.is_compared {
+            true => crate::comparison::is_possible(&day.network, &day.responders),
+            false => !day.devices.iter().any(|it| it.crosses_knees),
+        }
         && curves.all(|it| it.check().is_ok())
         && day
             .caps

@@ -19,6 +19,22 @@ fn with_column(name: &str, cell: &str) -> Sample {
     }
 }
 
+#[test]
+fn a_tree_with_a_curve_of_the_voltage_is_compared_unless_its_proof_is_older() {
+    assert!(!sample().day().is_compared());
+    let own = with_column("q_of_u", "0.93:0.5 0.97:0 1.03:0 1.07:-0.5");
+    let (files, day) = (own.files(), own.day());
+    assert!(day.is_compared() && day.stored().day().unwrap().is_compared());
+    let conditions = Conditions::new(day.start, day.periods);
+    let old = files.day_as(Edition::Fifth, &conditions).unwrap();
+    assert!(!old.is_compared() && old.digest() != day.digest());
+    let proved = files.prove_stored(Basis::Day(old.stored()), &conditions, |day| {
+        assert!(!day.is_compared());
+        Ok::<_, Error>(())
+    });
+    assert_eq!(proved.unwrap().1, Validity::Current);
+}
+
 fn listing(mut sample: Sample, devices: &str) -> Sample {
     sample.devices = devices.to_owned();
     sample
