@@ -17,6 +17,7 @@ A prototype had its own Ipopt model in branch flows, for trees whose Q(U) curves
 | `comm-2`, Q(P) | 830.0 | 833.6 | 17 |
 
 Branch flows took 4 s on the first row. The referee's model won all the same, since regions are traced once, and it takes loops and any curve.
+Over all 36 cases of 600 buses, the two agree within 0.7% in the range of P. Their areas agree within 1% in 31 cases, and the referee's is 0.97 to 1.07 of the other's in the rest.
 
 - Twelve evenly spread directions found 350.6 MVA² on the first row. Splitting the chord that may hide most finds 376.0 with as many solves.
 - With hundreds of Q(P) knees, Ipopt doesn't settle in the direction of most Q. Dropping those solves left 582 MVA² on the last row. So a rough region takes a point that keeps every limit, settled or not.
@@ -31,3 +32,4 @@ A wrong guess was that raising the ceiling by 0.005 pu plants an unsafe set. On 
 
 An optimisation for each of 448 periods would take minutes for one area. Batches of power flows, round one to three fixed shares of the plants' power, take about 5 s, making the area included.
 They must also show one exchange at both ends of the band, because Q(U) and cables' charging make the ends differ. None of the first 100 areas of seed 1 had to be drawn again.
+The ends may miss it by 0.2% of the day's largest exchange. With 0.005%, `a097` of that seed is not shown feasible in 60 periods, so such an area may need a `tolerance_mva`.
