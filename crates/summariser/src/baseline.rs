@@ -15,7 +15,7 @@ use crate::across::{Across, Traced};
 use crate::centres::{self, AMPLE_SLACK, Known, LEAST_SLACK, margin_for};
 use crate::classes::Fleet;
 use crate::interface::Interface;
-use crate::{Error, borrowed, level};
+use crate::{Error, borrowed, debt, level};
 
 /// The slack that troubled periods aim for. Each is tried until it stops helping.
 pub const AIMS: [f64; 3] = [0.04, 0.012, 0.003];
@@ -184,7 +184,7 @@ impl Baseline {
         }
         level::resume(day, fleet, &mut wanted, troubled);
         let give = |period: usize| if troubled[period] { 1.0 } else { GIVE };
-        fit_stores(day, &mut wanted, give);
+        fit_stores(&debt::excused(day, fleet), &mut wanted, give);
         let changed: Vec<usize> = (0..day.periods)
             .filter(|&period| wanted[period] != self.outputs[period])
             .collect();

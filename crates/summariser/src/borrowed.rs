@@ -124,6 +124,7 @@ fn known(
         baseline: day.stores.iter().map(|it| outputs[it.device].re).collect(),
         held: held.into(),
         low: None,
+        is_proved: false,
     })
 }
 

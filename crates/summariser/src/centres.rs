@@ -46,6 +46,8 @@ pub struct Known {
     pub baseline: Arc<[f64]>,
     pub held: Arc<Traced>,
     pub low: Option<Arc<Traced>>,
+    /// Whether a proof stands round them, so that the prover needn't judge them again.
+    pub is_proved: bool,
 }
 
 impl Known {

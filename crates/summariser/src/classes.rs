@@ -37,6 +37,9 @@ const CHARGERS_WORTH: f64 = 0.04;
 /// A battery's part in a class is at least this share of it.
 const LEAST_PART: f64 = 0.03;
 
+/// New classes call for a new proof of the day, so they must be able to shift this share more than the old.
+const NEW_CLASSES_WORTH: f64 = 0.05;
+
 /// An area's classes: the batteries', longest first, and then the chargers'.
 #[derive(Clone, Debug, Default)]
 pub struct Fleet {
@@ -48,6 +51,8 @@ pub struct Fleet {
     pub usual: Vec<f64>,
     /// For the first periods, the outputs by which the last run levelled the stores.
     pub begun: Vec<Vec<f64>>,
+    /// Whether the poles, and not the baseline, see to the batteries' end charge.
+    pub owes: bool,
 }
 
 /// One store's energy from limit to limit, and what it gains in a period at full power.
@@ -128,7 +133,23 @@ impl Fleet {
             batteries: 0..count,
             usual,
             begun: Vec::new(),
+            owes: false,
         }
+    }
+
+    /// Whether `fresh` classes would gain too little on this day to be worth a new proof of it.
+    pub fn is_as_good_as(&self, fresh: &Self, day: &Day) -> bool {
+        let narrowest = Vec::from_iter(day.stores.iter().map(|it| spans(it)[0]));
+        // A class goes only as far as the store whose limits close in most.
+        let worth = |pattern: &Vec<f32>| {
+            let members = pattern.iter().zip(&narrowest).filter(|it| *it.0 > 0.0);
+            let (size, share) = members.fold((0.0, 1.0_f64), |(size, share), (&own, span)| {
+                (size + f64::from(own), share.min(span / f64::from(own)))
+            });
+            size * share
+        };
+        let [old, new] = [self, fresh].map(|it| it.patterns.iter().map(worth).sum::<f64>());
+        new - old <= NEW_CLASSES_WORTH * new
     }
 
     pub fn chargers(&self) -> Range<usize> {
@@ -141,13 +162,18 @@ impl Fleet {
     }
 }
 
-/// `None` for a store that is better left out of every class.
-fn size(day: &Day, index: usize, store: &Store, usual: f64) -> Option<Size> {
+/// The least and the most by which its limits are apart.
+fn spans(store: &Store) -> [f64; 2] {
     let spans = store.energy_max.iter().zip(&store.energy_min);
     let spans = spans.map(|(most, least)| most - least);
-    let (narrowest, energy) = spans.fold((f64::MAX, 0.0_f64), |it, span| {
-        (it.0.min(span), it.1.max(span))
-    });
+    spans.fold([f64::MAX, 0.0], |it, span| {
+        [it[0].min(span), it[1].max(span)]
+    })
+}
+
+/// `None` for a store that is better left out of every class.
+fn size(day: &Day, index: usize, store: &Store, usual: f64) -> Option<Size> {
+    let [narrowest, energy] = spans(store);
     let power = -store.drain(-day.devices[store.device].most_draw());
     let is_worthwhile =
         narrowest > NARROW * energy && energy < AMPLE_DAYS * day.periods as f64 * power;

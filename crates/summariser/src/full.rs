@@ -41,7 +41,7 @@ impl Run<'_> {
         let mut frames = self.frames.clone();
         let mut levels = allowances::levels(self.day, &frames);
         allowances::rescale(&mut frames, &mut levels);
-        let causes = warm.carry(self, settings.tolerance, &mut frames);
+        let causes = warm.carry(self, settings.tolerance, &frames);
         let open = (0..self.day.periods).filter(|&period| warm.periods[period].is_none());
         Pending {
             run: self,
@@ -105,6 +105,9 @@ impl Pending<'_> {
         }
         let periods: Vec<ProvenPeriod> = warm.periods.iter().flatten().cloned().collect();
         let certified = run.checker.certify(Quality::Full, &periods);
+        if run.fleet.owes && matches!(certified, Err(Rejected::Overdrawn | Rejected::Energy(_))) {
+            return run.without_debts(warm)?.try_full(&self.settings, warm);
+        }
         // Allowances that count on the poles fail where the network lets no pole refill the stores.
         if certified
             .as_ref()

@@ -13,6 +13,7 @@ use certificate::{PerClass, power_range};
 use grid::{Day, Kind};
 
 use crate::classes::Fleet;
+use crate::debt;
 
 /// A store within this share of its patterns is level enough, so a slight noise moves no baseline.
 const LEVEL: f64 = 0.004;
@@ -73,7 +74,9 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
             let (output, resting) = (&mut outputs[index], store.drain(begun(index, period)));
             if !fixed[period] {
                 let mut least = store.energy_min[period];
-                if device.kind == Kind::Battery {
+                if device.kind == Kind::Battery && fleet.owes {
+                    least = store.energy_min[0];
+                } else if device.kind == Kind::Battery {
                     let later = (day.periods - 1 - period) as f64;
                     least = least.max(end_charge(store) - END_PACE * member.power * later);
                 }
@@ -142,13 +145,19 @@ impl Member {
                 .get(class)
                 .map_or(0.0, |it: &Vec<f32>| it[index].into())
         };
+        let spare = (store.energy_max[0] - store.energy_min[0] - total).max(0.0);
+        // The poles move only its patterns, so it holds the end charge of the rest from the start.
+        let held = match fleet.owes && day.devices[store.device].kind == Kind::Battery {
+            true => debt::end_share(store) * spare,
+            false => 0.0,
+        };
         Self {
             store: index,
             patterns: std::array::from_fn(pattern),
             total,
             power: -fleet.usual[index] * store.drain(-day.devices[store.device].most_draw()),
-            stock: store.energy - drained - store.energy_min[0],
-            spare: (store.energy_max[0] - store.energy_min[0] - total).max(0.0),
+            stock: store.energy - drained - store.energy_min[0] - held,
+            spare: spare - held,
         }
     }
 

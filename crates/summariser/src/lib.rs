@@ -17,6 +17,7 @@ mod centres;
 mod classes;
 mod coarse;
 mod crescent;
+mod debt;
 mod error;
 mod facets;
 mod firm;

@@ -38,6 +38,7 @@ pub fn baseline(
     let (mut baseline, mut prover) = (find(model)?, Prover::new(checker.model()));
     for raise in RAISES {
         let mut short = Vec::from_iter(0..checker.day().periods);
+        short.retain(|&period| !is_known(known, period, &baseline.outputs));
         short.retain(|&period| !has_room(checker, &mut prover, period, &baseline.centres[period]));
         if short.is_empty() {
             break;
@@ -53,10 +54,20 @@ pub fn baseline(
     Ok(baseline)
 }
 
-/// Drops each period's centre if it has too little room.
-pub fn sift(checker: &Checker, centres: &mut [Option<Arc<Traced>>]) {
+/// Whether an earlier run has proved a period round its centres, with the stores on these `outputs`.
+pub fn is_known(known: &[Option<Known>], period: usize, outputs: &[Vec<f64>]) -> bool {
+    let known = known.get(period).and_then(Option::as_ref);
+    known.is_some_and(|it| it.is_proved && *it.baseline == *outputs[period])
+}
+
+/// Drops each period's centre if it has too little room, unless that is known to be enough.
+pub fn sift(
+    checker: &Checker,
+    centres: &mut [Option<Arc<Traced>>],
+    is_known: impl Fn(usize) -> bool,
+) {
     let mut prover = Prover::new(checker.model());
-    for (period, centre) in centres.iter_mut().enumerate() {
+    for (period, centre) in centres.iter_mut().enumerate().filter(|it| !is_known(it.0)) {
         centre.take_if(|centre| !has_room(checker, &mut prover, period, centre));
     }
 }

@@ -9,15 +9,17 @@ use certificate::{Checker, Frame, KnownPlans, ProvenPeriod};
 use grid::{Day, Flexible, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
-use crate::allowances::Portions;
 use crate::centres::Known;
+use crate::classes::Fleet;
 use crate::walk::{Ending, LONGEST_STEP, Trail};
-use crate::{Cause, Error, Run};
+use crate::{Cause, Error, Run, debt};
 
 /// An old period is kept while it offers this share of the energy that a fresh one would.
 const ENOUGH: f64 = 0.88;
-/// The same for its patterns, which set the value of every period.
-const ALIKE: f64 = 0.97;
+/// Beside classes, a period after the first is only planned with, so it is kept down to this share.
+const ENOUGH_LATER: f64 = 0.75;
+/// Before this period the classes' fresh allowances follow what they hold now, so they are no measure of old ones.
+const STEADY_FROM: usize = 16;
 const CLASSES_LAST: SignedDuration = SignedDuration::from_hours(24);
 
 /// What one run leaves to speed up the next.
@@ -27,6 +29,10 @@ pub struct WarmStart {
     tolerance: f64,
     /// When the stores' usual shares of their power were found, for which devices, and those shares.
     usual: (Timestamp, Vec<Flexible>, Vec<f64>),
+    /// The last run's classes.
+    fleet: Fleet,
+    /// Whether the poles have failed to make up an end charge since those shares were found.
+    pub(crate) shuns_debts: bool,
     levelling: Vec<Vec<f64>>,
     centres: Vec<Known>,
     pub(crate) plans: KnownPlans,
@@ -43,18 +49,29 @@ impl WarmStart {
         Vec::from_iter(plans.map(|it| [it.exchange.re as f32, it.exchange.im as f32]))
     }
 
-    /// The stores' usual shares of their power. They last for a while, since they set the classes,
-    /// and new classes would call for a new proof of every period.
-    pub(crate) fn usual_shares(
+    /// The classes for a day. New ones call for a new proof of every period, so the last run's stay while
+    /// most of its proofs do. `find` gives the stores' usual shares of their power, which last for a while too.
+    pub(crate) fn fleet(
         &mut self,
-        day: &Day,
+        checker: &Checker,
         find: impl FnOnce() -> Result<Vec<f64>, Error>,
-    ) -> Result<Vec<f64>, Error> {
-        let (found, devices, _) = &self.usual;
+    ) -> Result<Fleet, Error> {
+        let (day, (found, devices, _)) = (checker.day(), &self.usual);
         if *devices != *day.devices || day.start.duration_since(*found).abs() >= CLASSES_LAST {
             self.usual = (day.start, day.devices.to_vec(), find()?);
+            (self.fleet, self.shuns_debts) = Default::default();
         }
-        Ok(self.usual.2.clone())
+        let mut fleet = Fleet::new(day, self.usual.2.clone());
+        let held = (0..day.periods).filter(|&it| self.proven(checker, it).is_some());
+        if 2 * held.count() >= day.periods
+            && !self.fleet.patterns.is_empty()
+            && self.fleet.is_as_good_as(&fleet, day)
+        {
+            fleet = self.fleet.clone();
+        }
+        fleet.owes = !self.shuns_debts && debt::is_possible(day, &fleet);
+        fleet.begun = self.levelling(checker);
+        Ok(fleet)
     }
 
     /// The last run's proof of a period, if it still holds.
@@ -64,7 +81,7 @@ impl WarmStart {
     }
 
     /// What is left of the last run's levelling. A new forecast for any of its periods voids it all.
-    pub(crate) fn levelling(&self, checker: &Checker) -> Vec<Vec<f64>> {
+    fn levelling(&self, checker: &Checker) -> Vec<Vec<f64>> {
         let day = checker.day();
         let left = self.levelling.iter().zip(&self.periods);
         let left = left.skip(self.shift(day).unwrap_or(usize::MAX));
@@ -75,24 +92,29 @@ impl WarmStart {
         kept.unwrap_or_default()
     }
 
-    /// The last run's centres, where the inputs are the same and no reserve was in doubt.
-    pub(crate) fn take_centres(&mut self, checker: &Checker) -> Vec<Option<Known>> {
+    /// The last run's centres, where the inputs are the same.
+    pub(crate) fn centres(&self, checker: &Checker) -> Vec<Option<Known>> {
         let day = checker.day();
-        let left = std::mem::take(&mut self.centres)
-            .into_iter()
-            .zip(&self.periods);
+        let left = self.centres.iter().cloned().zip(&self.periods);
         let left = left.skip(self.shift(day).unwrap_or(usize::MAX));
         let keep = |(period, (known, proven)): (usize, (Known, &Option<ProvenPeriod>))| {
             let holds = checker.proof_holds(period, proven.as_ref()?);
-            known.if_sure().filter(|_| holds)
+            // The first period is mostly proved again, and then its reserves must be known to be enough.
+            let known = match period {
+                0 => known.if_sure(),
+                _ => Some(Known {
+                    is_proved: true,
+                    ..known
+                }),
+            };
+            known.filter(|_| holds)
         };
         (0..day.periods).zip(left).map(keep).collect()
     }
 
     /// Moves to a day, and forgets each period that doesn't hold there or would waste energy.
-    /// Where any is left, `frames` get its patterns, which all periods must share.
     /// Returns the cause of each period that is left open.
-    pub(crate) fn carry(&mut self, run: &Run, tolerance: f64, frames: &mut [Frame]) -> Vec<Cause> {
+    pub(crate) fn carry(&mut self, run: &Run, tolerance: f64, frames: &[Frame]) -> Vec<Cause> {
         let (day, checker) = (run.day, &run.checker);
         let shift = self.shift(day).filter(|_| tolerance == self.tolerance);
         let keep = |(period, fresh): (usize, &Frame)| {
@@ -101,17 +123,12 @@ impl WarmStart {
             if !checker.proof_holds(period, old) {
                 return Err(Cause::Input);
             }
-            compare(old.frame(), fresh, &run.portions)?;
+            compare(run, period, old.frame(), fresh)?;
             checker.carry(period, old).ok_or(Cause::Lost)
         };
         let kept: Vec<_> = frames.iter().enumerate().map(keep).collect();
         let causes = Vec::from_iter(kept.iter().filter_map(|it| it.as_ref().err().copied()));
         let periods = Vec::from_iter(kept.into_iter().map(Result::ok));
-        if let Some(kept) = periods.iter().flatten().next() {
-            for frame in &mut *frames {
-                frame.patterns.clone_from(&kept.frame().patterns);
-            }
-        }
         let outline = |period: usize| {
             let old = period + shift?;
             let last = self.outlines.len().checked_sub(1)?;
@@ -128,6 +145,10 @@ impl WarmStart {
         // A centre that has play doesn't keep to its baseline.
         let known = (0..day.periods).filter(|&period| frames[period].play.is_empty());
         self.centres = known.map(|period| run.known(period)).collect();
+        self.fleet = Fleet {
+            begun: Vec::new(),
+            ..run.fleet.clone()
+        };
         self.levelling.clone_from(&run.levelling);
         (self.start, self.tolerance, self.periods) = (day.start, tolerance, periods);
         causes
@@ -140,44 +161,51 @@ impl WarmStart {
     }
 }
 
-/// Fails unless the old frame is about as good as the fresh one.
-fn compare(old: &Frame, fresh: &Frame, portions: &Portions) -> Result<(), Cause> {
-    let mut patterns = old.patterns.iter().zip(&*fresh.patterns);
-    let is_short = |side: usize| {
-        offered(
-            old.allowances(side),
-            fresh.allowances(side),
-            &portions[side],
-        ) < ENOUGH
+/// Fails unless a period's old frame is about as good as the fresh one.
+fn compare(run: &Run, period: usize, old: &Frame, fresh: &Frame) -> Result<(), Cause> {
+    let is_enough = |side: usize| {
+        let (old, fresh) = (old.allowances(side), fresh.allowances(side));
+        let stores = (old.iter().zip(fresh)).zip(run.portions[side].iter().chain(repeat(&1.0)));
+        let stores = stores.map(|((&old, &fresh), &portion)| [old, fresh, portion]);
+        if period == 0 || run.fleet.patterns.is_empty() {
+            offered(stores) >= ENOUGH
+        } else if period < STEADY_FROM {
+            // A store in no class that has little left would curb them all.
+            let lone = stores
+                .enumerate()
+                .filter(|it| run.fleet.energy(it.0) == 0.0);
+            fit(lone.map(|it| it.1)) >= ENOUGH_LATER
+        } else {
+            offered(stores) >= ENOUGH_LATER
+        }
     };
-    if old.patterns.len() != fresh.patterns.len()
-        || patterns.any(|(old, fresh)| old != fresh && offered(old, fresh, &[]) < ALIKE)
-    {
+    if old.patterns != fresh.patterns {
         Err(Cause::Classes)
     } else if (&old.baseline, &old.play) != (&fresh.baseline, &fresh.play) {
         Err(Cause::Baseline)
-    } else if is_short(0) || is_short(1) {
+    } else if !(is_enough(0) && is_enough(1)) {
         Err(Cause::Allowances)
     } else {
         Ok(())
     }
 }
 
-/// The share of the fresh allowances that the old ones offer, once the links have scaled them to
-/// fit the store that has lost most headroom.
-fn offered(old: &[f32], fresh: &[f32], portions: &[f32]) -> f64 {
-    let ratios = old
-        .iter()
-        .zip(fresh)
-        .zip(portions.iter().chain(repeat(&1.0)))
-        .filter(|((old, _), _)| **old > 0.0)
-        .map(|((old, fresh), portion)| fresh / (portion * old));
-    let fit = f64::from(ratios.fold(1.0, f32::min));
-    let [old, fresh] =
-        [old, fresh].map(|allowances| allowances.iter().copied().map(f64::from).sum::<f64>());
+/// A store's old allowance, its fresh one, and the share of its headroom that the fresh one is.
+type Allowed = [f32; 3];
+
+/// What the links must scale the old allowances by, to fit the store that has lost most headroom.
+fn fit(stores: impl Iterator<Item = Allowed>) -> f64 {
+    let stores = stores.filter(|it| it[0] > 0.0);
+    let ratios = stores.map(|[old, fresh, portion]| fresh / (portion * old));
+    ratios.fold(1.0, f32::min).into()
+}
+
+/// The share of the fresh allowances that the old ones offer, once they are scaled like that.
+fn offered(stores: impl Iterator<Item = Allowed> + Clone) -> f64 {
+    let [old, fresh] = [0, 1].map(|age| stores.clone().map(|it| f64::from(it[age])).sum::<f64>());
     if old + fresh == 0.0 {
         1.0
     } else {
-        fit * old / fresh.max(f64::MIN_POSITIVE)
+        fit(stores) * old / fresh.max(f64::MIN_POSITIVE)
     }
 }

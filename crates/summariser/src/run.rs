@@ -149,10 +149,9 @@ impl<'a> Run<'a> {
     ) -> Result<Self, Error> {
         let day = checker.day();
         let find = || pace::usual_shares(day, &mut Across::new(&model, &meter));
-        let mut fleet = Fleet::new(day, warm.usual_shares(day, find)?);
-        fleet.begun = warm.levelling(&checker);
+        let fleet = warm.fleet(&checker, find)?;
         let has_classes = !fleet.patterns.is_empty();
-        let known = warm.take_centres(&checker);
+        let known = warm.centres(&checker);
         match Self::with(fleet, &known, model, checker.clone(), meter.clone()) {
             Err(Error::Infeasible { .. }) if has_classes => {
                 Self::with(Fleet::default(), &[], Model::new(&checker), checker, meter)
@@ -177,11 +176,19 @@ impl<'a> Run<'a> {
         (!self.fleet.patterns.is_empty()).then(again)
     }
 
+    /// The same day with its end charge in the baseline, for where the poles can't make it up.
+    pub(crate) fn without_debts(&self, warm: &mut WarmStart) -> Result<Self, Error> {
+        warm.shuns_debts = true;
+        let (checker, meter) = (self.checker.clone(), self.meter.again().into());
+        Self::prepare(checker, Model::new(&self.checker), meter, warm)
+    }
+
     pub(crate) fn known(&self, period: usize) -> Known {
         Known {
             baseline: self.frames[period].baseline.clone(),
             held: self.centres[period].clone(),
             low: self.low[period].clone(),
+            is_proved: false,
         }
     }
 
@@ -204,7 +211,9 @@ impl<'a> Run<'a> {
             )
         };
         let mut low = centres::unless_known(known, &baseline.outputs, |it| it.low.clone(), trace)?;
-        reserves::sift(&checker, &mut low);
+        reserves::sift(&checker, &mut low, |it| {
+            reserves::is_known(known, it, &baseline.outputs)
+        });
         let (frames, portions) = allowances::frames(day, &fleet, baseline.outputs, &Arc::default());
         Ok(Self {
             low,
@@ -244,7 +253,7 @@ impl<'a> Run<'a> {
                 true,
             )
             .unwrap_or_default();
-            reserves::sift(&self.checker, &mut calm);
+            reserves::sift(&self.checker, &mut calm, |_| false);
             calm
         };
         match kind {

@@ -13,6 +13,8 @@ use crate::{Frame, Rejected};
 const ROUNDING: f64 = 1e-9;
 /// The share of a pattern, or of a store's own reserve, that is kept back for a reading's noise.
 const NOISE: f64 = 0.002;
+/// A baseline that passes a limit by more than this share of a pattern leaves a debt, for the poles to repay.
+const LEAST_DEBT: f64 = 1e-6;
 /// Grants are multiples of about this share of their class, so that their sums are exact.
 const GRANT_STEP: f64 = 1.0 / 65536.0;
 
@@ -77,7 +79,12 @@ impl Accounts {
                 let spent = stores.classes.fit(&spent.collect::<Vec<_>>(), 0.0);
                 for (class, size) in stores.sizes.into_iter().enumerate().take(classes) {
                     let step = (GRANT_STEP * size).log2().floor().exp2();
-                    let total = ((held[class] - NOISE).max(0.0) * size / step).floor() * step;
+                    let least = if held[class] < -LEAST_DEBT {
+                        f64::MIN
+                    } else {
+                        0.0
+                    };
+                    let total = ((held[class] - NOISE).max(least) * size / step).floor() * step;
                     entries[side].grant[class] = total - granted[class];
                     entries[side].usage[class] = round_up(0.0 - spent[class] * size);
                     granted[class] = total;

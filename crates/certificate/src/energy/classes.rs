@@ -68,8 +68,20 @@ struct Member {
     per_total: f64,
 }
 
+impl Member {
+    /// Whether it is in no other class.
+    fn is_alone(&self) -> bool {
+        self.per_total == self.per_energy
+    }
+}
+
 /// The stores of each class.
-pub struct Classes(Vec<Vec<Member>>);
+pub struct Classes {
+    members: Vec<Vec<Member>>,
+    sizes: PerClass,
+    /// Whether any store is in two.
+    overlap: bool,
+}
 
 impl Classes {
     pub fn new(patterns: &Patterns) -> Self {
@@ -83,40 +95,89 @@ impl Classes {
             })
         };
         let members = |pattern: &Vec<f32>| pattern.iter().enumerate().filter_map(member).collect();
-        Self(patterns.iter().map(members).collect())
+        let members: Vec<Vec<Member>> = patterns.iter().map(members).collect();
+        let energies = |class: usize| members.get(class).into_iter().flatten().map(|it| it.energy);
+        Self {
+            sizes: from_fn(|class| energies(class).sum()),
+            overlap: members.iter().flatten().any(|it| !it.is_alone()),
+            members,
+        }
     }
 
     /// Each pattern's energy over all stores, per unit.
     pub fn sizes(&self) -> PerClass {
-        let members = |class: usize| self.0.get(class).into_iter().flatten();
-        from_fn(|class| members(class).map(|member| member.energy).sum())
+        self.sizes
     }
 
     /// Takes a share of each pattern off the stores' `energies`.
     pub fn take(&self, energies: &mut [f64], shares: PerClass) {
-        for (members, share) in self.0.iter().zip(shares).filter(|(_, share)| *share != 0.0) {
+        for (members, share) in self
+            .members
+            .iter()
+            .zip(shares)
+            .filter(|(_, share)| *share != 0.0)
+        {
             for member in members {
                 energies[member.store] -= share * member.energy;
             }
         }
     }
 
-    /// Shares of the patterns, up to `most`, that together fit within the stores' `energies`. Each
-    /// class first takes its part of every store, and then in turn whatever is left.
+    /// Shares of the patterns, up to `most`, that together fit within the stores' `energies`.
+    ///
+    /// A store with a small part in one class would cost that class many times what it is off level. So a
+    /// second start takes each share from the stores that are in that class alone, and the better is kept.
     pub fn fit(&self, energies: &[f64], most: f64) -> PerClass {
+        let plain = self.fit_from(PerClass::default(), energies, most);
+        if !self.overlap {
+            return plain;
+        }
+        let alone = |class: usize| {
+            let members = self.members.get(class).into_iter().flatten();
+            let shares = members
+                .filter(|it| it.is_alone())
+                .map(|it| energies[it.store] * it.per_energy);
+            shares
+                .reduce(f64::min)
+                .map_or(plain[class], |it| it.min(most))
+        };
+        let other = self.fit_from(from_fn(alone), energies, most);
+        let gains = self.sizes.iter().zip(other).zip(plain);
+        if gains
+            .map(|((size, other), plain)| size * (other - plain))
+            .sum::<f64>()
+            <= 0.0
+        {
+            return plain;
+        }
+        // Any blend of the two fits too. It must leave no debt where the plain fit has none.
+        let way = |(plain, other): (&f64, f64)| match *plain >= 0.0 && other < 0.0 && most > 0.0 {
+            true => plain / (plain - other),
+            false => 1.0,
+        };
+        let way = plain.iter().zip(other).map(way).fold(1.0, f64::min);
+        from_fn(|it| plain[it] + way * (other[it] - plain[it]))
+    }
+
+    /// Beyond its `start`, each class first takes its part of every store, and then in turn whatever is left.
+    fn fit_from(&self, start: PerClass, energies: &[f64], most: f64) -> PerClass {
         let least = |class: usize, energies: &[f64], per: fn(&Member) -> f64, most: f64| {
-            let ratios = self.0[class].iter().map(|it| energies[it.store] * per(it));
+            let ratios = self.members[class]
+                .iter()
+                .map(|it| energies[it.store] * per(it));
             ratios.fold(
                 most,
                 |least, ratio| if ratio < least { ratio } else { least },
             )
         };
         let (mut shares, mut left) = (PerClass::default(), energies.to_vec());
-        for (class, share) in shares.iter_mut().enumerate().take(self.0.len()) {
-            *share = least(class, energies, |it| it.per_total, most);
+        self.take(&mut left, start);
+        for (class, share) in shares.iter_mut().enumerate().take(self.members.len()) {
+            *share = least(class, &left, |it| it.per_total, most - start[class]);
         }
         self.take(&mut left, shares);
-        for (class, share) in shares.iter_mut().enumerate().take(self.0.len()) {
+        shares = from_fn(|class| start[class] + shares[class]);
+        for (class, share) in shares.iter_mut().enumerate().take(self.members.len()) {
             let more = least(class, &left, |it| it.per_energy, most - *share);
             if more > 1e-9 {
                 self.take(
@@ -127,5 +188,38 @@ impl Classes {
             }
         }
         shares
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_small_part_of_a_store_costs_its_class_little() {
+        let classes = Classes::new(&[vec![1.0, 0.0, 0.03], vec![0.0, 1.0, 0.97]].into());
+        // The third store is 0.4% off level.
+        let [long, short, ..] = classes.fit(&[0.9, 0.1, 0.03 * 0.9 + 0.97 * 0.1 - 0.004], 1.0);
+        assert!(long > 0.89 && short > 0.09, "{long}, {short}");
+    }
+
+    proptest! {
+        #[test]
+        fn the_shares_fit_every_store(stores in vec((0..4_u8, 0.03..0.97_f32, -1.0..2.0), 1..12)) {
+            let parts = |&(kind, part, _): &(u8, f32, f64)| match kind {
+                0 => [1.0, 0.0],
+                1 => [0.0, 1.0],
+                _ => [part, 1.0 - part],
+            };
+            let pattern = |class: usize| stores.iter().map(|it| parts(it)[class]).collect();
+            let classes = Classes::new(&[pattern(0), pattern(1)].into());
+            let mut energies = Vec::from_iter(stores.iter().map(|it| it.2));
+            let shares = classes.fit(&energies, 1.0);
+            classes.take(&mut energies, shares);
+            prop_assert!(energies.iter().all(|left| *left > -1e-12), "{energies:?}");
+        }
     }
 }

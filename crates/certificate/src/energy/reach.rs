@@ -5,6 +5,7 @@
 //! the poles first bring each class to where `energy_use` has room both ways.
 
 use std::array::from_fn;
+use std::cell::OnceCell;
 
 use super::accounts::Entry;
 use super::{Accounts, MOST_CLASSES, MOST_POLES, PerClass, PerPole};
@@ -21,6 +22,12 @@ const STEPS: usize = 8;
 const MIDDLE: f64 = 0.45;
 /// How much more an overdrawn account counts than one that is merely short.
 const URGENCY: f64 = 100.0;
+
+/// The share of what a pole moves that it may take off a class's span, in each thrifty series.
+const THRIFTY_WASTES: [f64; 2] = [0.07, 0.2];
+
+/// One period's [stride](Offer::stride) at each pole, once it is needed.
+type Strides = [OnceCell<Option<Stance>>; MOST_POLES];
 
 /// One period's set.
 pub struct Offer<'a> {
@@ -61,8 +68,18 @@ pub fn errors(accounts: &Accounts, offers: &[Offer]) -> Option<Vec<f64>> {
         most_use(series, period, PerPole::default()).is_some_and(|most| most >= ENOUGH_USE)
     };
     let is_done = |series: &Series| (0..offers.len()).all(|period| is_enough(series, period));
-    if accounts.layout.poles > 0 && !series.iter().any(is_done) {
-        series.extend(Series::new(accounts, steered(accounts, offers, &idle)));
+    // With a debt there is far to go, so it pays to wait for the periods in which the poles waste least.
+    let wastes = if series.is_empty() {
+        &THRIFTY_WASTES[..]
+    } else {
+        &[]
+    };
+    let strides = vec![Strides::default(); offers.len()];
+    for &most_waste in wastes.iter().chain(&[f64::INFINITY]) {
+        if accounts.layout.poles > 0 && !series.iter().any(is_done) {
+            let stances = steered(accounts, offers, (&idle, &strides), most_waste);
+            series.extend(Series::new(accounts, stances));
+        }
     }
     let error = |(period, offer): (usize, &Offer)| {
         let (mut corners, mut best) = (Vec::new(), None::<f64>);
@@ -214,7 +231,12 @@ impl Series {
 }
 
 /// Stances that bring each class towards the middle of what the rest of the day leaves it.
-fn steered(accounts: &Accounts, offers: &[Offer], idle: &[Stance]) -> Vec<Stance> {
+fn steered(
+    accounts: &Accounts,
+    offers: &[Offer],
+    (idle, strides): (&[Stance], &[Strides]),
+    most_waste: f64,
+) -> Vec<Stance> {
     // For each period, the most that idling takes off each balance after it.
     let mut dips = vec![Balances::default(); offers.len()];
     for period in (1..offers.len()).rev() {
@@ -246,18 +268,35 @@ fn steered(accounts: &Accounts, offers: &[Offer], idle: &[Stance]) -> Vec<Stance
                 + (stride.energy_use - idle[period].energy_use) / STEPS as f64,
             poles: from_fn(|pole| from.poles[pole] + stride.poles[pole] / STEPS as f64),
         };
-        let (mut stance, mut strides) = (idle[period], [None; MOST_POLES]);
+        let is_thrifty = |stride: Stance| {
+            let [moved, still] =
+                [stride, idle[period]].map(|it| after(Balances::default(), entries, it));
+            let [stock, room] = combine(moved, still, |a, b| a - b);
+            let wasted: f64 = stock
+                .iter()
+                .zip(room)
+                .map(|(stock, room)| -stock - room)
+                .sum();
+            most_waste.is_infinite()
+                || wasted <= most_waste * stock.iter().map(|it| it.abs()).sum::<f64>()
+        };
+        let mut stance = idle[period];
         for _ in 0..STEPS {
             let now = shortage(stance);
             let mut best = (now, stance);
-            for (pole, stride) in strides.iter_mut().enumerate().take(accounts.layout.poles) {
+            for (pole, stride) in strides[period]
+                .iter()
+                .enumerate()
+                .take(accounts.layout.poles)
+            {
                 let free = Stance {
                     poles: alone(pole, WEIGHTS[0]),
                     ..idle[period]
                 };
                 if best.0 > 0.0
                     && shortage(step(stance, free)) < best.0
-                    && let Some(stride) = *stride.get_or_insert_with(|| offers[period].stride(pole))
+                    && let Some(stride) = *stride.get_or_init(|| offers[period].stride(pole))
+                    && is_thrifty(stride)
                     && let next = step(stance, stride)
                     && shortage(next) < best.0
                 {

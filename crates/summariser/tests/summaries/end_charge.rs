@@ -1,12 +1,18 @@
 //! Batteries that must end the day with some charge.
 
+use std::sync::Mutex;
+
 use dispatcher::{complete, verify};
-use grid::{Area, Conditions};
+use flexgate_summariser::{Cause, Settings, WarmStart, summarise};
+use grid::{Area, AreaFiles, Conditions};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use summary::columns::Layout;
 use synthetic::{Fleet, Options};
 
 use crate::feeder;
-use crate::judge::{assert_safe, full};
+use crate::judge::{assert_safe, full, on_the_edge};
+use crate::stored::check;
 
 #[test]
 fn a_solvers_tolerance_does_not_add_up_to_a_failure() {
@@ -44,4 +50,62 @@ fn an_end_charge_leaves_room_for_forecast_error() {
         let day = area.day(&Conditions::new(area.forecast.start, 12)).unwrap();
         assert_safe(&day, &full(&day).unwrap(), 3);
     }
+}
+
+/// Follows the first period of a random series for some cycles. Returns each cycle's causes.
+fn causes_in_calm_cycles(files: &AreaFiles, periods: usize, cycles: u64) -> Vec<Vec<Cause>> {
+    let (area, mut warm) = (Area::parse(files).unwrap(), WarmStart::default());
+    let mut conditions = Conditions::new(area.forecast.start, periods);
+    let cycle = |seed| {
+        let (day, causes) = (
+            area.day(&conditions).unwrap(),
+            Mutex::<Vec<Cause>>::default(),
+        );
+        let certified = summarise(&day, &Settings::default(), &mut warm, &causes).unwrap();
+        if seed == cycles {
+            assert_safe(&day, &certified, 2);
+            check(
+                &day,
+                certified.summary().clone(),
+                certified.evidence().clone(),
+            )
+            .unwrap();
+        }
+        let setpoints = on_the_edge(certified.summary(), &mut ChaCha8Rng::seed_from_u64(seed));
+        let outputs = verify(&day, certified.evidence(), &setpoints).unwrap();
+        (conditions.start, conditions.stores) = (day.time(1), day.stores_after(&outputs[0]));
+        causes.into_inner().unwrap()
+    };
+    (0..=cycles).map(cycle).collect()
+}
+
+fn generated(mix: &str, end_charge: f64) -> AreaFiles {
+    let options = Options {
+        buses: 40..=60,
+        mix: mix.parse().unwrap(),
+        ..Options::new(1, 72)
+    };
+    let fleet = Fleet::new(options).unwrap();
+    let mut files = fleet.areas[0].files(fleet.periods());
+    let setting = format!("battery_end_charge = {end_charge}\n");
+    files.settings.splice(..0, setting.into_bytes());
+    files
+}
+
+#[test]
+fn an_end_charge_costs_a_calm_cycle_few_proofs() {
+    for mix in ["mixed-stores", "long-lv"] {
+        let causes = causes_in_calm_cycles(&generated(mix, 0.6), 48, 4)[1..].concat();
+        assert!(causes.len() <= 4 * 4, "{mix}: {causes:?}");
+    }
+}
+
+#[test]
+fn an_end_charge_that_the_poles_cant_reach_is_left_to_the_baseline() {
+    // It needs all of its power in all but one period, and a pole's weight stops short of that.
+    let mut files = feeder::files(&["shed,4,battery,0.1,0.1,,1,0.02,,,"]);
+    files.settings.extend(b"battery_end_charge = 0.595\n");
+    let causes = causes_in_calm_cycles(&files, feeder::PERIODS, 2);
+    let are_retried = Vec::from_iter(causes.iter().map(|it| it.contains(&Cause::Retry)));
+    assert_eq!(are_retried, [true, false, false]);
 }
