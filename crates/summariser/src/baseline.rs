@@ -9,11 +9,12 @@ use std::sync::Arc;
 use certificate::Checker;
 use dispatcher::fit_stores;
 use grid::Limit;
-use tracer::{Goal, Pull, Status, Task};
+use tracer::{Goal, LANES, Pull, Status, Task};
 
 use crate::across::{Across, Traced};
 use crate::centres::{self, AMPLE_SLACK, Known, LEAST_SLACK, margin_for};
 use crate::classes::Fleet;
+use crate::error::Periods;
 use crate::interface::Interface;
 use crate::{Error, borrowed, debt, level};
 
@@ -44,11 +45,11 @@ pub fn find(
 ) -> Result<Baseline, Error> {
     let level = || level::outputs(checker.day(), fleet);
     let refusal = match search(checker, across, (fleet, level()), known, &[]) {
-        Err(Error::Infeasible { .. }) => search(checker, across, (fleet, level()), known, &AIMS),
+        Err(it) if it.calls_for_stores() => search(checker, across, (fleet, level()), known, &AIMS),
         outcome => outcome,
     };
     // A run that has classes is tried again without them.
-    if matches!(refusal, Err(Error::Infeasible { .. })) && fleet.patterns.is_empty() {
+    if refusal.as_ref().is_err_and(Error::calls_for_stores) && fleet.patterns.is_empty() {
         for day in borrowed::days_within_limits(checker, across.meter)? {
             let outputs = Vec::from_iter(day.iter().map(|it| it.baseline.to_vec()));
             // Traced centres are better, where the search finds any.
@@ -89,7 +90,12 @@ fn search(
     let free = centres::roomiest(checker, across, &hopeless, firm_aims, |period| {
         Task::new(period, Goal::Centre)
     })?;
-    refuse_if_broken(checker, hopeless.into_iter().zip(&free))?;
+    let mut free = Vec::from_iter(hopeless.into_iter().zip(free));
+    free.retain(|it| it.1.slack() < LEAST_SLACK);
+    if firm_aims.is_empty() {
+        refuse_if_beyond_stores(checker, across, &baseline.outputs, &mut free)?;
+    }
+    refuse_if_broken(checker, free.iter().map(|it| (it.0, &it.1)))?;
 
     // Near the edge of what is feasible, a round that seeks more room may break what held.
     let (mut troubled, mut last_whole) = (vec![false; day.periods], None);
@@ -200,6 +206,48 @@ impl Baseline {
     }
 }
 
+/// Gives the worst of the periods that are `broken` with free stores their second opinion at once. If one stays
+/// broken, no other search of the whole day would end differently.
+fn refuse_if_beyond_stores(
+    checker: &Checker,
+    across: &mut Across,
+    outputs: &[Vec<f64>],
+    broken: &mut [(usize, Traced)],
+) -> Result<(), Error> {
+    // A summary may find a way round a limit on the exchange that a local search misses.
+    let mut worst = Vec::from_iter(0..broken.len());
+    worst.retain(|&it| !checker.may_near_exchange_limit(broken[it].0));
+    worst.sort_by(|&a, &b| broken[a].1.slack().total_cmp(&broken[b].1.slack()));
+    worst.truncate(LANES);
+    let periods = Vec::from_iter(worst.iter().map(|&it| broken[it].0));
+    let free = centres::roomiest(checker, across, &periods, &AIMS, |period| {
+        Task::new(period, Goal::Centre)
+    })?;
+    let mut still = Vec::from_iter(periods.iter().zip(&free));
+    still.retain(|it| it.1.slack() < LEAST_SLACK);
+    let still = Vec::from_iter(still.into_iter().map(|it| *it.0));
+    let held = centres::held(checker, across, &still, outputs, &AIMS)?;
+    let mut still = Vec::from_iter(still.into_iter().zip(held));
+    still.retain(|it| it.1.slack() < LEAST_SLACK);
+    if still.is_empty() {
+        return Ok(());
+    }
+    for (place, free) in worst.into_iter().zip(free) {
+        broken[place].1 = free;
+    }
+    let is_named = |period| !periods.contains(&period) || still.iter().any(|it| it.0 == period);
+    let named = broken.iter().map(|it| (it.0, &it.1));
+    refuse_if_broken(checker, named.filter(|it| is_named(it.0))).map_err(|mut refusal| {
+        if let Error::Infeasible {
+            is_beyond_stores, ..
+        } = &mut refusal
+        {
+            *is_beyond_stores = true;
+        }
+        refusal
+    })
+}
+
 /// Fails, naming the periods and the worst limit, if any of these centres has too little slack.
 fn refuse_if_broken<'a>(
     checker: &Checker,
@@ -214,11 +262,11 @@ fn refuse_if_broken<'a>(
     else {
         return Ok(());
     };
-    let periods: Vec<usize> = broken.iter().map(|(period, _)| *period).collect();
     let limit = worst.tightest.unwrap_or(Limit::LowVoltage(0));
     let day = checker.day();
     let is_for_error = day.forecast_error != Default::default()
         && (broken.iter()).all(|&(period, it)| centres::keeps_limits(day, period, &it.witness));
-    let refusal = Error::infeasible(day, &periods, limit, is_for_error);
+    let periods = Periods::new(day, broken.iter().map(|it| it.0).collect(), period);
+    let refusal = Error::infeasible(day, periods, limit, is_for_error);
     Err(Interface::new(checker).blame(period, worst, refusal))
 }

@@ -33,7 +33,7 @@ pub fn dispatch_for(day: &Day, exchange: Complex) -> Option<Dispatch> {
 /// limits. The first is the nearest to the plan, and the second lies deep in what they leave.
 pub fn days_within_limits(checker: &Checker, meter: &Meter) -> Result<Vec<Vec<Known>>, Error> {
     let (day, interface) = (checker.day(), Interface::new(checker));
-    if day.exchange.sides().next().is_none() {
+    if !(0..day.periods).any(|it| checker.may_near_exchange_limit(it)) {
         return Ok(Vec::new());
     }
     let mut free = day.clone();

@@ -52,35 +52,51 @@ struct Stance {
 impl Run<'_> {
     /// A smaller set than the full summary's, proved in the same way.
     pub fn coarse(&self) -> Result<Certified, Error> {
+        self.coarse_as(Quality::Coarse)
+    }
+
+    /// It counts as full if no better one can be had.
+    pub(crate) fn coarse_as(&self, quality: Quality) -> Result<Certified, Error> {
+        let prove = |run: &Self| run.try_coarse(quality);
         match &self.first_refusal {
             // The full summary may spend all of this run's budget.
-            Some(refusal) => self.appeal(refusal.clone(), Self::try_coarse),
-            None => self.settle(self.try_coarse(), Self::try_coarse),
+            Some(refusal) => self.appeal(refusal.clone(), prove),
+            None => self.settle(prove(self), prove),
         }
     }
 
     /// By this run's bounds alone.
-    fn try_coarse(&self) -> Result<Certified, Error> {
-        let plain = self.prove_coarse().or_else(|refusal| {
+    fn try_coarse(&self, quality: Quality) -> Result<Certified, Error> {
+        let plain = self.prove_coarse(quality).or_else(|refusal| {
             let warm = &mut WarmStart::default();
-            Self::all_firm(&self.checker, &self.meter, refusal, warm)?.prove_coarse()
+            Self::all_firm(&self.checker, &self.meter, refusal, warm)?.prove_coarse(quality)
         });
-        plain.or_else(|refusal| self.or_with_play(refusal, Self::prove_coarse))
+        plain.or_else(|refusal| self.or_with_play(refusal, |it| it.prove_coarse(quality)))
     }
 
-    fn prove_coarse(&self) -> Result<Certified, Error> {
+    fn prove_coarse(&self, quality: Quality) -> Result<Certified, Error> {
         // It has no poles, and without them only a baseline on the plan has the plan at no cost.
         if let Some(run) = self.without_classes() {
-            return run?.try_coarse();
+            let mut run = run?;
+            run.suspect = self.suspect;
+            return run.prove_coarse(quality);
         }
         let day = self.day;
         let mut keys: Vec<usize> = (0..day.periods).map(|period| self.key(period)).collect();
         keys.sort_unstable();
         keys.dedup();
         let frames = allowances::with_room_for_noise(day, &self.frames);
-        let boundaries = self.trace_boundaries(&keys, &frames)?;
-
         let prices = Default::default();
+        if let Some(period) = self.suspect {
+            let scribe = &mut self.scribe(period, &frames[period]);
+            let sketch = self.plain_sketch(scribe, &frames)?;
+            Attempts::new(self, &frames, &prices, STANDING_USE).prove(
+                scribe,
+                &sketch,
+                &mut |_, _| (),
+            )?;
+        }
+        let boundaries = self.trace_boundaries(&keys, &frames)?;
         let mut attempts = Attempts::new(self, &frames, &prices, STANDING_USE);
         let mut proven = Vec::new();
         for period in 0..day.periods {
@@ -91,7 +107,17 @@ impl Run<'_> {
             let attempt = attempts.prove(scribe, &sketch, &mut |_, _| ())?;
             proven.push(attempts.accept(attempt)?);
         }
-        Ok(self.checker.certify(Quality::Coarse, &proven)?)
+        Ok(self.checker.certify(quality, &proven)?)
+    }
+
+    /// The few witnesses of a period that is its own key.
+    pub(crate) fn plain_sketch(
+        &self,
+        scribe: &mut Scribe,
+        frames: &[Frame],
+    ) -> Result<Sketch, Error> {
+        let boundaries = self.trace_boundaries(&[scribe.stage.period()], frames)?;
+        Ok(self.sketch(scribe, &boundaries[0]))
     }
 
     /// The period whose witnesses this one uses.

@@ -126,8 +126,17 @@ pub fn hold_all(checker: &mut Checker, model: &mut Model) {
 /// Whether a day that was refused like this might not be with every period firm.
 pub fn could_mend(checker: &Checker, refusal: &Error) -> bool {
     let day = checker.day();
-    *refusal != Error::Cancelled
-        && (0..day.periods).any(|period| !checker.is_firm(period) && may_lack(day, period))
+    let would_change = |period| !checker.is_firm(period) && may_lack(day, period);
+    match refusal {
+        Error::Cancelled => false,
+        Error::Infeasible {
+            periods,
+            is_beyond_stores: true,
+            ..
+        } => periods.all.iter().copied().all(would_change),
+        Error::TooRigid { period, .. } if day.stores.is_empty() => would_change(period.worst),
+        _ => (0..day.periods).any(would_change),
+    }
 }
 
 pub fn may_lack(day: &Day, period: usize) -> bool {

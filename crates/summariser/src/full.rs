@@ -3,6 +3,8 @@
 use certificate::{Certified, Frame, ProvenPeriod, Rejected};
 use summary::Quality;
 
+use crate::last_resort::or_refusal;
+use crate::refusal::Refusal;
 use crate::walk::Job;
 use crate::{Cause, Error, Run, Settings, WarmStart, allowances};
 
@@ -67,9 +69,16 @@ impl Pending<'_> {
         if self.run.first_refusal.is_some() {
             *self.warm = WarmStart::default();
         }
-        (self.run).settle(outcome, |it| {
+        let outcome = (self.run).settle(outcome, |it| {
             it.try_full(&settings, &mut WarmStart::default())
-        })
+        });
+        // Nothing better will follow, so no gate may wait for it.
+        let outcome = outcome.or_else(|refusal| match refusal {
+            Error::Cancelled => Err(refusal),
+            _ => or_refusal(self.run.coarse_as(Quality::Full), refusal),
+        });
+        self.warm.refusal = (outcome.as_ref().err()).and_then(|it| Refusal::new(self.run.day, it));
+        outcome
     }
 
     fn prove(&mut self) -> Result<Certified, Error> {
@@ -117,5 +126,48 @@ impl Pending<'_> {
             return run?.try_full(&self.settings, &mut WarmStart::default());
         }
         Ok(certified?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A generated area's summary, after `spoil` has had its way with the work.
+    fn spoilt(spoil: impl Fn(&mut Pending)) -> summary::Summary {
+        let area = grid::Area::parse(&synthetic::area(901, 30)).unwrap();
+        let day = area
+            .day(&grid::Conditions::new(area.forecast.start, 24))
+            .unwrap();
+        let (run, mut warm) = (
+            Run::new(&day, Default::default(), &()).unwrap(),
+            WarmStart::default(),
+        );
+        let mut pending = run.begin_full(&Settings::default(), &mut warm);
+        spoil(&mut pending);
+        pending.finish().unwrap().into_parts().0
+    }
+
+    #[test]
+    fn a_coarse_summary_that_nothing_will_better_counts_as_full() {
+        let overdraw = |it: &mut Pending| {
+            it.frames[23].baseline = it.frames[23].baseline.iter().map(|it| it + 1e3).collect();
+        };
+        let summary = spoilt(overdraw);
+        assert_eq!(
+            (summary.quality, summary.periods[0].columns.len()),
+            (Quality::Full, 3)
+        );
+        assert!(spoilt(|_| ()).periods[0].columns.len() > 3);
+    }
+
+    #[test]
+    fn a_sketch_that_fails_gives_way_to_a_plain_one_and_leaves_the_day_its_classes() {
+        let summary = spoilt(|it| {
+            it.levels
+                .iter_mut()
+                .for_each(|levels| levels.fill(f32::INFINITY))
+        });
+        assert!(summary.periods[0].columns.len() > 3);
     }
 }

@@ -343,7 +343,12 @@ impl Search<'_> {
             let is_straight = straight.is_some();
             let Some(first) = best.or(straight).or_else(|| judged.flatten().next()) else {
                 let limit = tracer.tightest(0).unwrap_or(Limit::LowVoltage(0));
-                return Err(Error::infeasible(day, &[0], limit, false));
+                return Err(Error::infeasible(
+                    day,
+                    crate::Periods::one(day, 0),
+                    limit,
+                    false,
+                ));
             };
             // No helper or further aim can mend a miss that the tracer has too.
             let is_out_of_reach = |short: Complex| {

@@ -65,6 +65,7 @@ impl<'a> Run<'a> {
         prove: impl FnOnce(&Self) -> Result<Certified, Error>,
     ) -> Result<Certified, Error> {
         let run = Self::last_resort(self.day, self.checker.spool().clone(), &self.meter);
+        let run = run.map(|it| it.after(&refusal));
         or_refusal(run.and_then(|it| it.vouch(prove(&it)?)), refusal)
     }
 
@@ -77,7 +78,7 @@ impl<'a> Run<'a> {
 }
 
 /// A further try's own refusal says less than the first.
-fn or_refusal<T>(outcome: Result<T, Error>, refusal: Error) -> Result<T, Error> {
+pub(crate) fn or_refusal<T>(outcome: Result<T, Error>, refusal: Error) -> Result<T, Error> {
     outcome.map_err(|own| {
         if own == Error::Cancelled {
             own

@@ -37,6 +37,7 @@ mod play;
 mod point;
 mod poles;
 mod progress;
+mod refusal;
 mod reserves;
 mod retreat;
 mod reuse;
@@ -51,7 +52,7 @@ use grid::Day;
 use summary::Quality;
 
 pub use cause::Cause;
-pub use error::Error;
+pub use error::{Error, Periods};
 pub use full::Pending;
 pub use hold::{Held, hold, hold_on_forecast, hold_quickly, hold_singly};
 pub use hopeless::{least_breaking, least_overload};

@@ -8,18 +8,20 @@ use std::sync::Arc;
 use certificate::physics::Prover;
 use certificate::{Checker, Frame, Headroom, Role};
 use dispatcher::fit_stores;
-use grid::{Day, Kind, Store};
+use grid::{Day, Kind, PERIOD_HOURS, Store};
 use tracer::{Goal, Pull, Task};
 
 use crate::across::{Across, Traced};
 use crate::baseline::{AIMS, GIVE};
 use crate::centres::{LEAST_SLACK, margin_for, roomiest};
 use crate::classes::Fleet;
-use crate::{Error, allowances, reserves};
+use crate::{Error, Run, allowances, reserves};
 
 /// Each is tried in turn: the share of a store's range that its baseline must leave alone, and the share
 /// of its headroom that becomes play. With nothing set aside, the stores rest.
-const TRIES: [[f64; 2]; 8] = [
+pub type Tries = &'static [[f64; 2]];
+const AT_REST: Tries = &[[0.0, 0.0]];
+pub const TRIES: Tries = &[
     [0.0, 0.8],
     [0.0, 0.95],
     [0.5, 0.8],
@@ -41,13 +43,18 @@ pub struct Played {
 }
 
 /// `None` unless every period gets a centre that is proved.
-pub fn find(checker: &Checker, across: &mut Across) -> Result<Option<Played>, Error> {
+pub fn find(checker: &Checker, across: &mut Across, tries: Tries) -> Result<Option<Played>, Error> {
     let day = checker.day();
-    if day.band[0] == day.band[1] || day.stores.is_empty() {
+    if day.stores.is_empty() {
         return Ok(None);
     }
+    let tries = if day.band[0] == day.band[1] {
+        AT_REST
+    } else {
+        tries
+    };
     let (mut swinging, mut is_hopeful) = (None, false);
-    for [aside, share] in TRIES {
+    for &[aside, share] in tries {
         let narrowed = narrowed(day, aside);
         let mut trial = Trial::new(checker, across, at_rest(&narrowed), share)?;
         if !std::mem::replace(&mut is_hopeful, true) && trial.is_hopeless(checker, across)? {
@@ -65,6 +72,41 @@ pub fn find(checker: &Checker, across: &mut Across) -> Result<Option<Played>, Er
         }
     }
     Ok(swinging)
+}
+
+/// The tries that could mend a run's `refusal` of some period.
+pub fn worth_trying(run: &Run, refusal: &Error) -> Result<Vec<Tries>, Error> {
+    let day = run.day;
+    let Some(period) = refusal.period().filter(|_| !day.stores.is_empty()) else {
+        return Ok(Vec::new());
+    };
+    let rest = at_rest(day).swap_remove(period);
+    let mut tries = Vec::from_iter((*run.frames[period].baseline != *rest).then_some(AT_REST));
+    if let Error::TooRigid {
+        miss_mva, most_mva, ..
+    } = refusal
+        && day.band[0] < day.band[1]
+        && (miss_mva <= most_mva || could_steady(run, period, &rest)?)
+    {
+        tries.push(TRIES);
+    }
+    Ok(tries)
+}
+
+/// Whether a period could hold its exchange with twice the play that any try gives the stores round their `rest`.
+fn could_steady(run: &Run, period: usize, rest: &[f64]) -> Result<bool, Error> {
+    let range = |(store, rest): (&Store, &f64)| {
+        let spans = store.energy_max.iter().zip(&store.energy_min);
+        let span = spans.map(|(most, least)| most - least).fold(0.0, f64::max);
+        let play = span / (PERIOD_HOURS * run.day.periods as f64);
+        [rest - play, rest + play]
+    };
+    let powers = Vec::from_iter(run.day.stores.iter().zip(rest).map(range));
+    let found = Across::new(&run.model, &run.meter).trace(&[period], |period| Task {
+        store_power: &powers,
+        ..Task::new(period, Goal::Nearest(run.centres[period].witness.exchange))
+    })?;
+    Ok(is_steady(&run.checker, &found[0]))
 }
 
 /// Batteries idle and chargers on plan, as far as their energy allows.

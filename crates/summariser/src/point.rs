@@ -32,6 +32,12 @@ impl Point {
             hint: None,
         }
     }
+
+    /// A pole that moves no class, from a point that uses no energy.
+    pub fn as_idle_pole(&self) -> Self {
+        let role = Role::Pole(Default::default());
+        Self::new(role, self.witness.ends.clone(), self.exchange)
+    }
 }
 
 /// Turns one period's outputs into positions.

@@ -36,6 +36,7 @@ pub struct WarmStart {
     levelling: Vec<Vec<f64>>,
     centres: Vec<Known>,
     pub(crate) plans: KnownPlans,
+    pub(crate) refusal: Option<crate::refusal::Refusal>,
     pub(crate) periods: Vec<Option<ProvenPeriod>>,
     /// Where each period's probes stood, which still helps once its forecast has changed.
     pub(crate) outlines: Vec<Option<Trail>>,

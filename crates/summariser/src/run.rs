@@ -12,6 +12,7 @@ use crate::classes::Fleet;
 use crate::model::Model;
 use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
+use crate::refusal::Refusal;
 use crate::{Error, Progress, WarmStart, allowances, centres, firm, pace, play, reserves, retreat};
 
 /// A centre with less slack could lose it all when its positions are rounded.
@@ -42,6 +43,8 @@ pub struct Run<'a> {
     pub(crate) steps: Vec<f32>,
     /// Why the usual bounds gave it no start, if it is of last resort for that.
     pub(crate) first_refusal: Option<Error>,
+    /// A period that has failed before. It is tried first, since the others are in vain without it.
+    pub(crate) suspect: Option<usize>,
 }
 
 impl<'a> Run<'a> {
@@ -60,8 +63,15 @@ impl<'a> Run<'a> {
         let bounder = Bounder::new(day).map_err(Rejected::from)?;
         let checker = Checker::after(day, bounder, &mut warm.plans)?.spooling_to(spool.clone());
         let meter = Arc::new(Meter::new(progress, day.periods));
-        Self::start(checker, meter.clone(), warm)
+        let last = warm.refusal.as_ref();
+        if let Some(refusal) = last.and_then(|it| it.of(day, checker.most_nudge_mva())) {
+            return Err(refusal);
+        }
+        let suspect = last.and_then(|it| it.suspect(day));
+        let run = Self::start(checker, meter.clone(), warm)
             .or_else(|refusal| Self::restart((day, spool, &meter), refusal, warm))
+            .inspect_err(|refusal| warm.refusal = Refusal::new(day, refusal))?;
+        Ok(Self { suspect, ..run })
     }
 
     pub(crate) fn start(
@@ -74,19 +84,21 @@ impl<'a> Run<'a> {
         let checker = Arc::new(checker);
         Self::prepare(checker.clone(), model, meter.clone(), warm)
             .or_else(|refusal| Self::all_firm(&checker, &meter, refusal, warm))
-            .or_else(|refusal| match refusal {
-                Error::Infeasible { .. } => {
-                    Self::with_play(checker, meter.again().into())?.ok_or(refusal)
-                }
-                other => Err(other),
+            .or_else(|refusal| match refusal.calls_for_stores() {
+                true => Self::with_play(checker, meter.again().into(), play::TRIES)?.ok_or(refusal),
+                false => Err(refusal),
             })
     }
 
     /// A day whose stores may follow the voltage even in a centre, if that gives every period one.
-    fn with_play(checker: Arc<Checker<'a>>, meter: Arc<Meter<'a>>) -> Result<Option<Self>, Error> {
+    fn with_play(
+        checker: Arc<Checker<'a>>,
+        meter: Arc<Meter<'a>>,
+        tries: play::Tries,
+    ) -> Result<Option<Self>, Error> {
         let day = checker.day();
         let model = Model::new(&checker);
-        let played = play::find(&checker, &mut Across::new(&model, &meter))?;
+        let played = play::find(&checker, &mut Across::new(&model, &meter), tries)?;
         Ok(played.map(|play::Played { frames, centres }| Self {
             low: vec![None; day.periods],
             calm: Vec::new().into(),
@@ -101,26 +113,36 @@ impl<'a> Run<'a> {
             levelling: Vec::new(),
             steps: point::steps(day),
             first_refusal: None,
+            suspect: None,
         }))
     }
 
-    /// Has `prove` try again with play, if that could mend the `refusal`. Otherwise that stands.
+    /// Has `prove` try again with the stores at rest, and then with play, if that could mend the `refusal`.
+    /// Otherwise that stands.
     ///
     /// A centre may keep its limits without play, but only by an exchange that swings across the band.
     pub(crate) fn or_with_play(
         &self,
         refusal: Error,
-        prove: impl FnOnce(&Self) -> Result<Certified, Error>,
+        prove: impl Fn(&Self) -> Result<Certified, Error>,
     ) -> Result<Certified, Error> {
-        let has_play = self.frames.iter().any(|it| !it.play.is_empty());
-        if has_play || !matches!(refusal, Error::TooRigid { .. }) {
+        if self.frames.iter().any(|it| !it.play.is_empty()) {
             return Err(refusal);
         }
-        let run = Self::with_play(self.checker.clone(), self.meter.again().into())?;
-        match run.as_ref().map(prove) {
-            Some(outcome @ (Ok(_) | Err(Error::Cancelled))) => outcome,
-            _ => Err(refusal),
+        for tries in play::worth_trying(self, &refusal)? {
+            let run = Self::with_play(self.checker.clone(), self.meter.again().into(), tries)?;
+            let outcome = run.map(|it| prove(&it.after(&refusal)));
+            if let Some(outcome @ (Ok(_) | Err(Error::Cancelled))) = outcome {
+                return outcome;
+            }
         }
+        Err(refusal)
+    }
+
+    /// The same as a second try.
+    pub(crate) fn after(self, refusal: &Error) -> Self {
+        let suspect = refusal.period();
+        Self { suspect, ..self }
     }
 
     /// Starts afresh with every period held firm, unless that can't mend the `refusal`.
@@ -139,6 +161,7 @@ impl<'a> Run<'a> {
         firm::hold_all(&mut checker, &mut model);
         *warm = WarmStart::default();
         Self::prepare(checker.into(), model, meter.again().into(), warm)
+            .map(|it| it.after(&refusal))
     }
 
     fn prepare(
@@ -153,7 +176,7 @@ impl<'a> Run<'a> {
         let has_classes = !fleet.patterns.is_empty();
         let known = warm.centres(&checker);
         match Self::with(fleet, &known, model, checker.clone(), meter.clone()) {
-            Err(Error::Infeasible { .. }) if has_classes => {
+            Err(refusal) if has_classes && refusal.calls_for_stores() => {
                 Self::with(Fleet::default(), &[], Model::new(&checker), checker, meter)
             }
             outcome => outcome,
@@ -229,6 +252,7 @@ impl<'a> Run<'a> {
             levelling: baseline.levelling,
             steps: point::steps(day),
             first_refusal: None,
+            suspect: None,
         })
     }
 

@@ -10,7 +10,7 @@ mod threads;
 use std::sync::Arc;
 
 use certificate::physics::Prover;
-use certificate::{Frame, ProvenPeriod, Role, Triangulation};
+use certificate::{Frame, ProvenPeriod, Triangulation};
 use grid::PERIOD;
 use jiff::Timestamp;
 use tracer::Calibration;
@@ -19,9 +19,10 @@ use crate::across::Across;
 use crate::allowances::Levels;
 use crate::attempt::{Attempt, Attempts, Prices, SPARE_USE};
 use crate::centres::Centre;
+use crate::last_resort::or_refusal;
 use crate::layout::{Layout, Outline, Pace};
 use crate::model::firmly;
-use crate::point::{Point, Scribe};
+use crate::point::Scribe;
 use crate::poles::{self, Key};
 use crate::sketch::Sketch;
 use crate::strain::Strain;
@@ -138,6 +139,13 @@ impl Job<'_> {
     pub fn walk(&self, periods: &[usize], threads: usize) -> Result<Vec<Walked>, Error> {
         self.run.model.open(periods.iter().copied());
         let mut left = SPARE_USE * periods.len() as f64 / self.run.day.periods as f64;
+        if let Some(suspect) = self
+            .run
+            .suspect
+            .filter(|it| periods.len() > 1 && periods.contains(it))
+        {
+            self.share(&[suspect], left, 1)?;
+        }
         let mut walked = self.share(periods, left, threads).map_err(|failure| {
             // A long walk starts in the middle, but a fault in every period is best told of the first.
             let first = (periods.len() > STRETCH).then(|| self.share(&periods[..1], left, 1));
@@ -276,7 +284,12 @@ impl<'a> Walker<'a> {
         if self.is_first {
             self.resume(period);
         }
-        let attempt = self.prove(period, &key, fork)?;
+        let attempt = match self.prove(period, &key, fork) {
+            Err(refusal) if refusal != Error::Cancelled => {
+                or_refusal(self.prove_plainly(period, &key), refusal)
+            }
+            outcome => outcome,
+        }?;
         let (finds_weakness, stance) = (self.finds_weakness(&attempt), &mut self.leg.stance);
         if finds_weakness {
             (stance.strain, stance.last) = (Strain::Weak, Some(period));
@@ -363,13 +376,7 @@ impl<'a> Walker<'a> {
         let (run, tolerance, is_first) = (self.job.run, self.job.tolerance, self.is_first);
         let scribe = &mut run.scribe(period, &self.job.frames[period]);
         let centre = run.centre(scribe, self.leg.stance.centre);
-        let idle = || {
-            Point::new(
-                Role::Pole(Default::default()),
-                centre.witness.ends.clone(),
-                centre.exchange,
-            )
-        };
+        let idle = || centre.as_idle_pole();
         let poles = key.poles(run, period, scribe.stage.leeway());
         let pole = |pole: poles::Pole| pole.map_or_else(idle, |(role, it)| scribe.point(role, &it));
         let sketch = &mut Sketch {
@@ -428,6 +435,16 @@ impl<'a> Walker<'a> {
             fork(self.leap());
         }
         Ok(best)
+    }
+
+    /// For a period in which the probes' sketch has failed. A small set there leaves the others theirs.
+    fn prove_plainly(&mut self, period: usize, key: &Key) -> Result<Attempt, Error> {
+        let Job { run, frames, .. } = self.job;
+        let scribe = &mut run.scribe(period, &frames[period]);
+        let mut sketch = run.plain_sketch(scribe, frames)?;
+        let poles = key.poles(run, period, scribe.stage.leeway()).len();
+        sketch.poles = vec![sketch.centre.as_idle_pole(); poles];
+        self.attempts.prove(scribe, &sketch, &mut |_, _| ())
     }
 
     /// Fits the layout to a period, starting from the last run's if there is one. A new one

@@ -99,7 +99,9 @@ fn a_peak_beyond_the_stores_power_or_energy_is_refused_by_period_and_limit() {
             panic!("{refusal}")
         };
         assert!(
-            periods.starts_with(&format!("periods {} to {}", RUSH.start, RUSH.end - 1)),
+            periods
+                .to_string()
+                .starts_with(&format!("periods {} to {}", RUSH.start, RUSH.end - 1)),
             "{periods}"
         );
         assert_eq!(limit, "the current limit of branch 3");

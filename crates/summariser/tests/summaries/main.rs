@@ -24,6 +24,7 @@ mod outer;
 mod pace;
 mod play;
 mod properties;
+mod refusals;
 mod regulators;
 mod responses;
 mod shared_exchange;

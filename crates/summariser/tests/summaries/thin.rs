@@ -72,7 +72,7 @@ fn a_swing_beyond_the_devices_and_the_tolerance_is_refused_by_period_and_size() 
         else {
             panic!("{refusal}")
         };
-        assert!(period.starts_with("period 0 ("), "{period}");
+        assert!(period.to_string().starts_with("period 0 ("), "{period}");
         assert!((0.03..0.034).contains(&miss_mva), "{miss_mva}");
     }
 }

@@ -256,19 +256,6 @@ impl Solver {
         if is_long && full.is_ok() {
             *lock(&self.per_period) = Some(lock(&pace.effort).per_period());
         }
-        // A failure stops its run, but a coarse summary may still be found.
-        if coarse.is_some() && full.as_ref().is_err_and(|it| *it != Error::Cancelled) {
-            drop(run);
-            self.send_coarse(
-                (
-                    &Run::resuming(&case.day, spool.clone(), pace, &mut warm)?,
-                    &spool,
-                ),
-                [case; 2],
-                pace,
-                &mut coarse,
-            );
-        }
         Ok(full?)
     }
 
