@@ -101,7 +101,7 @@ pub enum Command {
     AddReadings(crate::AddReadings),
     /// With the ledger's revision before it was first sent.
     Enrol(Enrol, u64),
-    Publish(Publish, Particulars),
+    PublishV7(Publish, Particulars),
     Skip(Skip),
     Certify(crate::Certify),
     /// A scheduler's skip.
@@ -117,6 +117,8 @@ pub enum Command {
     ConfirmLeap(crate::ConfirmLeap),
     /// A neighbour's [`Self::Switch`], with when it first had that news.
     SwitchThatCame(String, Switch, Timestamp),
+    /// With [`crate::Published::pieces`].
+    Publish(Publish, Particulars, Vec<Digest>),
 }
 
 /// Opens cycle 1.

@@ -76,7 +76,14 @@ impl Frozen {
         );
         let parts = schedule.parts();
         self.check_members(parts.iter().map(|part| &part.area))?;
-        for (part, area) in parts.iter().zip(self.areas.values()) {
+        self.check_parts(parts)
+    }
+
+    /// The same for some areas' parts.
+    pub fn check_parts(&self, parts: &[Part]) -> Result<(), Refusal> {
+        for part in parts {
+            let area =
+                (self.areas.get(&part.area)).ok_or_else(|| misfit(part, "it is not frozen"))?;
             area.check(part, self.cycle.periods)
                 .map_err(|cause| misfit(part, cause))?;
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use summary::{Basis, FallbackReason, MAX_PERIODS, PERIOD};
+use summary::{Basis, Digest, FallbackReason, MAX_PERIODS, PERIOD};
 
 use crate::checks::check_text;
 use crate::outcome::require;
@@ -299,7 +299,7 @@ impl Ledger {
 
     pub(crate) fn publish(
         &mut self,
-        publish: Publish,
+        (publish, pieces): (Publish, Vec<Digest>),
         particulars: Particulars,
         refreeze: RefreezeRule,
         step: &mut Step,
@@ -311,12 +311,12 @@ impl Ledger {
                 "the schedule came after its deadline, {deadline:.0}"
             );
         }
-        self.take_schedule(publish, particulars, refreeze, step)
+        self.take_schedule((publish, pieces), particulars, refreeze, step)
     }
 
     pub(crate) fn take_schedule(
         &mut self,
-        publish: Publish,
+        (publish, pieces): (Publish, Vec<Digest>),
         particulars: Particulars,
         refreeze: RefreezeRule,
         step: &mut Step,
@@ -349,6 +349,7 @@ impl Ledger {
         let schedule = Published {
             id: publish.schedule_id,
             payload: publish.payload,
+            pieces,
             scheduler: publish.scheduler,
             areas: publish.versions.len() as u32,
             on_fallback: publish.versions.values().filter(|v| v.is_none()).count() as u32,

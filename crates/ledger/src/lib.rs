@@ -203,9 +203,9 @@ impl Ledger {
             Command::Delay(delay) => self.delay(delay, step),
             Command::Close(close, delay_s) => self.close_with_drifts(close, delay_s, step),
             Command::Deliver(deliver) => self.deliver(deliver, step),
-            Command::Publish(publish, mut particulars) => {
+            Command::Publish(publish, mut particulars, pieces) => {
                 self.waive_late_inputs(&mut particulars, step.at);
-                self.publish(publish, particulars, Self::refreeze, step)
+                self.publish((publish, pieces), particulars, Self::refreeze, step)
             }
             Command::Skip(skip) => {
                 self.check_advance(&skip, step)?;
@@ -234,22 +234,32 @@ impl Ledger {
             }
             Command::SkipV4(skip) => self.take_skip(skip, step),
             Command::CloseV4(close) => self.close(close, u32::MAX, step),
-            Command::PublishV4(publish) => {
-                self.take_schedule(publish, Particulars::default(), Self::refreeze_v4, step)
-            }
-            Command::PublishV5(publish, deadline) => {
-                self.publish(publish, Particulars::by(deadline), Self::refreeze_v6, step)
-            }
+            Command::PublishV4(publish) => self.take_schedule(
+                (publish, Vec::new()),
+                Particulars::default(),
+                Self::refreeze_v4,
+                step,
+            ),
+            Command::PublishV5(publish, deadline) => self.publish(
+                (publish, Vec::new()),
+                Particulars::by(deadline),
+                Self::refreeze_v6,
+                step,
+            ),
             Command::SetStandingV5(change, seen) => self.order(change, seen, step),
             Command::EnrolV6(enrol, seen) => self.order(enrol, seen, step),
             Command::DeclareV6(declare, is_whole, metering) => {
                 self.declare_v6(declare, is_whole, metering, step)
             }
             Command::PublishV6(publish, particulars) => {
-                self.publish(publish, particulars, Self::refreeze_v6, step)
+                self.publish((publish, Vec::new()), particulars, Self::refreeze_v6, step)
             }
             Command::SkipV6(skip) => self.skip(skip, step),
             Command::CloseV7(close, delay_s) => self.close(close, delay_s, step),
+            Command::PublishV7(publish, mut particulars) => {
+                self.waive_late_inputs(&mut particulars, step.at);
+                self.publish((publish, Vec::new()), particulars, Self::refreeze, step)
+            }
             Command::DeliverV7(deliver) => self.deliver_v7(deliver, step),
             Command::NoteInputsV7(note) => self.note_inputs(note, true, step),
         }

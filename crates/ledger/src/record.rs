@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use crate::accounts::FiledRows;
-use crate::{Booked, Ended, Frozen, Inputs, InputsV7, Metered, MeteredV6, Report, Version};
+use crate::{
+    Booked, Ended, Frozen, Inputs, InputsV7, Metered, MeteredV6, Published, Report, Version,
+};
 
 /// One row of the archive. Add new kinds at the end: the archive stores the position.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,7 +102,11 @@ impl Record {
     pub fn payloads(&self) -> Vec<Digest> {
         match self {
             Self::Version { version, .. } => vec![version.digest],
-            Self::Ended(ended) => ended.schedule.iter().map(|it| it.payload).collect(),
+            Self::Ended(ended) => ended
+                .schedule
+                .iter()
+                .flat_map(Published::payloads)
+                .collect(),
             _ => self.inputs().map_or(Vec::new(), |it| it.new_digests()),
         }
     }

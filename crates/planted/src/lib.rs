@@ -14,6 +14,10 @@ pub enum Bug {
     MoveNotReadBack,
     /// 2: a schedule's setpoints are not checked against the sets.
     SetsUnchecked,
+    /// 1: a piece of a schedule counts as stored once its own replica has it.
+    PieceOnOneDisk,
+    /// 4: history names a schedule's head, but not its pieces.
+    PiecesUnnamed,
     /// 3: a withdrawal leaves the summary current.
     WithdrawalIgnored,
     /// 4: a second, different schedule for a cycle is acknowledged.

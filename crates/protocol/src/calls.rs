@@ -87,6 +87,7 @@ calls! {
     DeliverInputs(DeliverInputs) -> Done;
     Delay(Delay) -> Done;
     Close(Close) -> Frozen;
+    StorePiece(StorePiece) -> Done;
     Publish(Offer) -> Done;
     Skip(Skip) -> Done;
     Redate(Redate) -> Done;
@@ -150,7 +151,8 @@ plain! {
     Plan { stamp: Stamp, cycle: u64, replaces: u64, periods: Vec<[f32; 2]> }
     WatchPlans { after: u64, wait_ms: u32 }
     Plans { plans: Vec<Plan>, last: u64 }
-    /// A schedule to publish.
+    StorePiece { refreezes: u32, payload: Bytes }
+    /// A schedule to publish, or the head of one whose pieces are stored.
     Offer { refreezes: u32, payload: Bytes, inputs: Option<u64> }
     Heartbeat { area: String, incarnation: u64 }
     DeliverInputs { previous: u64, changes: BTreeMap<String, FileChange> }

@@ -225,7 +225,6 @@ structs! {
     Verification = Verification { verdict, detail, nearest_safe }
     Cycle = Cycle { number, start, periods, opened_at, closed_at, delay_s, bytes_in }
     Ended = Ended { cycle, at, schedule }
-    Published = Published { id, payload, scheduler, areas, on_fallback, inputs, alarms }
     Inputs = Inputs { version, files }
     InputFile = InputFile { digest, bytes, version, by, revision, dated, former, late }
     LateFile = LateFile { revision, digest, version }
@@ -285,7 +284,7 @@ structs! {
     Fetch = FetchRequest { digests }
     Payloads = Payloads { payloads }
     Receive = ReceiveRequest { area, cycle, wait_ms }
-    ReadSchedule = ReadScheduleRequest { cycle }
+    StorePiece = StorePieceRequest { refreezes, payload }
     Encoded = Encoded { schedule_id, payload }
     ReadSetpoints = ReadSetpointsRequest { area, cycle }
     Setpoints = Setpoints { schedule_id, start, basis, periods }
@@ -343,9 +342,59 @@ extended! {
     ListRevocations = ListRevocationsRequest {} + renews: bool;
     RevokeAll = RevokeAllRequest { identity, issued_before, keep, keep_issued, note, notice }
         + unaware_before: Option<Timestamp>;
+    ReadSchedule = ReadScheduleRequest { cycle } + takes_head: bool;
     Close = CloseRequest { cycle } + delay_s: Option<u32>;
     AddReplica = AddReplicaRequest { id, address } + seen: Option<u64>;
     RemoveReplica = RemoveReplicaRequest { id } + seen: Option<u64>;
+}
+
+/// Every area's view has one, so the pieces are left out. The head names them.
+impl Wire<pb::Published> for Published {
+    fn pack(self) -> pb::Published {
+        let Self {
+            id,
+            payload,
+            pieces: _,
+            scheduler,
+            areas,
+            on_fallback,
+            inputs,
+            alarms,
+        } = self;
+        let (id, payload) = (id.pack(), payload.pack());
+        pb::Published {
+            id,
+            payload,
+            scheduler,
+            areas,
+            on_fallback,
+            inputs,
+            alarms,
+        }
+    }
+
+    fn unpack(wire: pb::Published) -> Result<Self, String> {
+        let pb::Published {
+            id,
+            payload,
+            scheduler,
+            areas,
+            on_fallback,
+            inputs,
+            alarms,
+        } = wire;
+        let (id, payload, pieces) = (field!(id), field!(payload), Vec::new());
+        Ok(Self {
+            id,
+            payload,
+            pieces,
+            scheduler,
+            areas,
+            on_fallback,
+            inputs,
+            alarms,
+        })
+    }
 }
 
 impl Wire<pb::MeterReading> for MeterReading {

@@ -115,7 +115,7 @@ impl Appender {
         for (mut entry, holders, answer) in waiting.drain(..) {
             // It may have been held up since it was stamped. The ledger refuses it by the later
             // stamp, unless an earlier copy was in time, which only the log's order can tell.
-            if let Command::Publish(_, particulars) = &entry.command
+            if let Command::Publish(_, particulars, _) = &entry.command
                 && let Some(deadline) = particulars.deadline
                 && let now = self.clock.agreed()
                 && now > deadline

@@ -1,7 +1,4 @@
-//! Checks a schedule's setpoints against every facet and link of the summaries that it names.
-//!
-//! It runs while the schedule is being stored. `journal/national-exchange.md` says why the replicas
-//! don't share it.
+//! Checks setpoints against every facet and link of the summaries that they name.
 
 use std::sync::Arc;
 
@@ -10,7 +7,7 @@ use futures::future::try_join_all;
 use ledger::{Target, check_setpoints};
 use planted::Bug;
 use protocol::Error;
-use summary::{Basis, Part, Schedule};
+use summary::{Basis, Part};
 use tokio::sync::Semaphore;
 
 use crate::payloads::Fetcher;
@@ -20,38 +17,50 @@ const CHECKS_AT_ONCE: usize = 128;
 /// One fewer than a replica has. Clients leave one that is slow to answer their pings.
 const THREADS: usize = 3;
 
-/// What each part asks of its area, if all lie in their sets.
-pub async fn check_every_set(
-    fetcher: &Arc<Fetcher>,
-    schedule: &Arc<Schedule>,
-) -> Result<Vec<Target>, Error> {
-    let (count, threads) = (schedule.parts().len(), Arc::new(Semaphore::new(THREADS)));
-    let each = count.div_ceil(CHECKS_AT_ONCE).max(1);
-    let shares = (0..count).step_by(each).map(|first| {
-        let (fetcher, schedule, threads) = (fetcher.clone(), schedule.clone(), threads.clone());
-        let share = first..count.min(first + each);
-        let task =
-            tokio::spawn(async move { check(&fetcher, &threads, &schedule.parts()[share]).await });
-        task.map(|it| it.unwrap_or_else(|error| Err(Error::Unavailable(error.to_string()))))
-    });
-    Ok(try_join_all(shares).await?.concat())
+/// All of a replica's checks share one.
+pub struct Containment {
+    fetcher: Arc<Fetcher>,
+    reads: Semaphore,
+    threads: Semaphore,
 }
 
-async fn check(
-    fetcher: &Fetcher,
-    threads: &Semaphore,
-    parts: &[Part],
-) -> Result<Vec<Target>, Error> {
-    let mut targets = Vec::new();
-    for part in parts {
-        targets.push(match part.basis {
-            Basis::Summary { digest, .. } if !Bug::SetsUnchecked.is_planted() => {
-                let payload = fetcher.look_up(digest).await?;
-                let _thread = threads.acquire().await;
-                check_setpoints(part, &payload)?
-            }
-            _ => Target::of(part, None),
-        });
+impl Containment {
+    pub fn new(fetcher: Arc<Fetcher>) -> Arc<Self> {
+        Arc::new(Self {
+            fetcher,
+            reads: Semaphore::new(CHECKS_AT_ONCE),
+            threads: Semaphore::new(THREADS),
+        })
     }
-    Ok(targets)
+
+    /// What each of the `parts` of a schedule or a share asks of its area, if all lie in their sets.
+    pub async fn check<T: Send + Sync + 'static>(
+        self: &Arc<Self>,
+        whole: &Arc<T>,
+        parts: fn(&T) -> &[Part],
+    ) -> Result<Vec<Target>, Error> {
+        let count = parts(whole).len();
+        let each = count.div_ceil(CHECKS_AT_ONCE).max(1);
+        let runs = (0..count).step_by(each).map(|first| {
+            let (own, whole, run) = (self.clone(), whole.clone(), first..count.min(first + each));
+            let task = tokio::spawn(async move { own.check_in_turn(&parts(&whole)[run]).await });
+            task.map(|it| it.unwrap_or_else(|error| Err(Error::Unavailable(error.to_string()))))
+        });
+        Ok(try_join_all(runs).await?.concat())
+    }
+
+    async fn check_in_turn(&self, parts: &[Part]) -> Result<Vec<Target>, Error> {
+        let (_read, mut targets) = (self.reads.acquire().await, Vec::new());
+        for part in parts {
+            targets.push(match part.basis {
+                Basis::Summary { digest, .. } if !Bug::SetsUnchecked.is_planted() => {
+                    let payload = self.fetcher.look_up(digest).await?;
+                    let _thread = self.threads.acquire().await;
+                    check_setpoints(part, &payload)?
+                }
+                _ => Target::of(part, None),
+            });
+        }
+        Ok(targets)
+    }
 }

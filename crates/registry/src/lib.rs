@@ -24,6 +24,7 @@ mod membership;
 mod memory;
 mod payloads;
 mod peers;
+mod receipts;
 mod recent;
 mod recovery;
 mod replica;

@@ -28,6 +28,11 @@ impl<T, const KEPT: usize> Recent<T, KEPT> {
         recent[0].1.clone()
     }
 
+    /// Forgets those that are loaded and that `is_spent` picks.
+    pub fn forget(&self, is_spent: impl Fn(Digest, &T) -> bool) {
+        lock(&self.0).retain(|(id, slot)| !slot.get().is_some_and(|it| is_spent(*id, it)));
+    }
+
     pub fn loaded(&self) -> Vec<Arc<T>> {
         let recent = lock(&self.0);
         recent.iter().filter_map(|it| it.1.get().cloned()).collect()

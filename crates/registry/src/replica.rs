@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use crate::belonging::Belonging;
 use crate::clock::{Clock, WallClock};
 use crate::consensus::{self, LogStore, Machine, Node};
+use crate::containment::Containment;
 use crate::health::Vitals;
 use crate::holders::Holders;
 use crate::horizon::Keeper;
@@ -28,6 +29,7 @@ use crate::membership::Members;
 use crate::memory::MachineMemory;
 use crate::payloads::{self, Fetcher, Missing, Purpose, Repair, Spreader, Stocktake, Stored};
 use crate::peers::{Former, Lanes, Peers};
+use crate::receipts::Receipts;
 use crate::recovery::Recovery;
 use crate::rule::ReplicaId;
 use crate::schedules::Schedules;
@@ -79,6 +81,8 @@ pub struct Parts {
     pub(crate) spreader: Arc<Spreader>,
     pub(crate) repair: Arc<Repair>,
     pub(crate) schedules: Arc<Schedules>,
+    pub(crate) containment: Arc<Containment>,
+    pub(crate) receipts: Receipts,
     landmark: Arc<Landmark>,
     pub(crate) recovery: Arc<Recovery>,
     pub(crate) members: Members,
@@ -186,6 +190,8 @@ impl Replica {
         let replica = Self(Arc::new(Parts {
             holders: Holders::new(),
             schedules: Arc::default(),
+            containment: Containment::new(fetcher.clone()),
+            receipts: Receipts::default(),
             members: Members::new(&node, &peers, &leader, &repair, &landmark, &recovery),
             vitals: Vitals::new(&node, &peers, &store, &repair, &landmark, &keeper),
             keeper,

@@ -16,6 +16,7 @@ use crate::leader::Task;
 use crate::membership::StoredMembers;
 use crate::payloads::{Fetch, IsWhole, Upload};
 use crate::peers::{Call, PREFIX};
+use crate::receipts::Receipt;
 use crate::recovery::{CopyLog, Override, Recover};
 use crate::roll::{Collect, Count};
 
@@ -138,6 +139,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
             own.spreader.keep(upload).await?
         },
         call: Fetch => own.fetcher.answer(call).await?,
+        call: Receipt => own.receipts.keep(call),
         call: IsWhole => own.repair.is_whole(call).await,
         call: Witness => own.fetcher.vault.stores.witness(Some(call.0)).await?,
         call: Collect => own.leader.roll.take_notes(call),

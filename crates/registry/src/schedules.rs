@@ -3,42 +3,113 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use protocol::Error;
-use summary::{Digest, Schedule};
+use summary::{DecodeError, Digest, Head, Piece, Schedule, Share};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::block_in_place;
 
+use crate::Replica;
 use crate::recent::Recent;
 
 #[derive(Default)]
-pub struct Schedules(Recent<Schedule, 4>);
+pub struct Schedules {
+    /// One that is stored in pieces has its grid's part withheld here.
+    whole: Recent<Schedule, 4>,
+    /// The shares of those that are being published: both schedulers', for 10,000 areas.
+    shares: Recent<Piece, 96>,
+}
 
 impl Schedules {
-    /// The schedule whose bytes have this digest. They are awaited only if it isn't at hand.
-    pub async fn get(
+    /// Decodes what another replica is about to publish, so that no area has to wait for that.
+    pub fn foresee(self: Arc<Self>, bytes: Bytes) {
+        tokio::spawn(async move {
+            if Share::is_in(&bytes) {
+                _ = self.piece(Digest::of(&bytes), &bytes).await;
+            } else if !Piece::is_in(&bytes) {
+                let (slot, load) = (self.whole.slot(Digest::of(&bytes)), || {
+                    Schedule::decode(&bytes)
+                });
+                _ = slot
+                    .get_or_try_init(|| async { at_length(load).map(Arc::new) })
+                    .await;
+            }
+        });
+    }
+
+    /// The piece whose bytes have this digest. A share is kept until it is part of a schedule.
+    pub async fn piece(&self, digest: Digest, bytes: &[u8]) -> Result<Arc<Piece>, Error> {
+        let load = || async { at_length(|| Piece::decode(bytes)).map(Arc::new) };
+        match Share::is_in(bytes) {
+            true => self
+                .shares
+                .slot(digest)
+                .get_or_try_init(load)
+                .await
+                .cloned(),
+            false => load().await,
+        }
+    }
+
+    /// Drops the shares of a cycle that has ended, and of those before it.
+    pub fn end(&self, cycle: u64) {
+        self.shares.forget(|_, it| it.cycle().0 <= cycle);
+    }
+}
+
+impl Replica {
+    /// The schedule that is stored under this digest, whole or as a head. Its bytes are awaited only
+    /// if it isn't at hand.
+    pub(crate) async fn schedule(
         &self,
         digest: Digest,
         bytes: impl Future<Output = Result<Bytes, Error>>,
     ) -> Result<Arc<Schedule>, Error> {
-        let load = || async { decode(&bytes.await?) };
-        self.0.slot(digest).get_or_try_init(load).await.cloned()
+        let load = || async {
+            let bytes = bytes.await?;
+            let schedule = match Head::decode(&bytes).map_err(Error::invalid)? {
+                Some(head) => {
+                    let shares =
+                        try_join_all(head.shares.iter().map(|&it| self.take_share(it))).await?;
+                    at_length(|| head.assemble(shares))
+                }
+                None => at_length(|| Schedule::decode(&bytes)),
+            };
+            schedule.map(Arc::new)
+        };
+        self.schedules
+            .whole
+            .slot(digest)
+            .get_or_try_init(load)
+            .await
+            .cloned()
     }
 
-    /// Decodes one that another replica is about to publish, so that no area has to wait for that.
-    pub fn foresee(self: Arc<Self>, bytes: Bytes) {
-        tokio::spawn(async move { self.get(Digest::of(&bytes), async { Ok(bytes) }).await });
+    async fn take_share(&self, digest: Digest) -> Result<Share, Error> {
+        let (slot, shares) = (self.schedules.shares.slot(digest), &self.schedules.shares);
+        let load = || async {
+            let bytes = self.payload(digest).await?;
+            at_length(|| Piece::decode(&bytes)).map(Arc::new)
+        };
+        let piece = slot.get_or_try_init(load).await?.clone();
+        drop(slot);
+        shares.forget(|id, _| id == digest);
+        match Arc::unwrap_or_clone(piece) {
+            Piece::Share(share) => Ok(share),
+            _ => Err(Error::Invalid(format!("{digest} is no share"))),
+        }
+    }
+
+    pub(crate) async fn slices(&self, head: &Head) -> Result<Vec<Bytes>, Error> {
+        Ok(try_join_all(head.slices.iter().map(|&it| self.payload(it))).await?)
     }
 }
 
-/// A national one takes so long that this thread's other tasks, heartbeats among them, must move on.
-fn decode(bytes: &[u8]) -> Result<Arc<Schedule>, Error> {
-    let decode = || {
-        Schedule::decode(bytes)
-            .map(Arc::new)
-            .map_err(Error::invalid)
+/// Work on a national schedule takes so long that this thread's other tasks, heartbeats among them, must move on.
+pub fn at_length<T>(work: impl FnOnce() -> Result<T, DecodeError>) -> Result<T, Error> {
+    let done = match Handle::current().runtime_flavor() {
+        RuntimeFlavor::MultiThread => block_in_place(work),
+        _ => work(),
     };
-    match Handle::current().runtime_flavor() {
-        RuntimeFlavor::MultiThread => block_in_place(decode),
-        _ => decode(),
-    }
+    done.map_err(Error::invalid)
 }

@@ -6,8 +6,8 @@ use std::time::Instant;
 use clap::Parser;
 use flexgate_simulation::{
     Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_documents,
-    simulate_horizon, simulate_hung, simulate_orders, simulate_pair, simulate_plant,
-    simulate_rough,
+    simulate_horizon, simulate_hung, simulate_orders, simulate_pair, simulate_pieces,
+    simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
@@ -45,6 +45,9 @@ struct Args {
     /// Deliver numbered documents to a real station and its standby instead
     #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant", "horizon"])]
     documents: bool,
+    /// Publish in pieces, with further faults in the middle of that
+    #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant", "horizon", "documents"])]
+    pieces: bool,
 }
 
 fn main() -> ExitCode {
@@ -60,6 +63,7 @@ fn main() -> ExitCode {
         hung,
         horizon,
         documents,
+        pieces,
     } = Args::parse();
     let simulate = match (bad_input, orders) {
         (true, _) => simulate_bad_input,
@@ -71,6 +75,7 @@ fn main() -> ExitCode {
         _ if rough && standby => |seed| simulate_rough(seed, 2).0,
         _ if rough => |seed| simulate_rough(seed, 1).0,
         _ if standby => |seed| simulate_pair(seed).0,
+        _ if pieces => simulate_pieces,
         _ if horizon => simulate_horizon,
         _ if plant => |seed| simulate_plant(seed).0,
         _ => simulate,

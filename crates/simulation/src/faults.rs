@@ -12,7 +12,7 @@ use registry::{LOG_FILE, PAYLOAD_FOLDER};
 use tokio::task::JoinHandle;
 
 use crate::probes::unsound;
-use crate::world::{AREAS, RESERVE_BYTES, replica_name};
+use crate::world::{AREAS, RESERVE_BYTES, SCHEDULERS, replica_name};
 use crate::{Loss, World};
 
 const LONGEST_FAULT: Duration = Duration::from_secs(4);
@@ -70,6 +70,19 @@ const FAULTS: [Fault; 20] = [
     Fault::FailSync,
     Fault::WipeWhileRunning,
     Fault::Twin,
+];
+
+const AMBUSHES: [Fault; 10] = [
+    Fault::Kill(Loss::Process),
+    Fault::Kill(Loss::Unsynced),
+    Fault::Kill(Loss::Rollback),
+    Fault::Kill(Loss::Wipe),
+    Fault::DieWhileWriting,
+    Fault::PowerCutEverywhere,
+    Fault::Pause,
+    Fault::PartialCut,
+    Fault::SlowDisk,
+    Fault::BackUp,
 ];
 
 pub struct Faults {
@@ -137,6 +150,35 @@ impl Faults {
             let fault = self.mix[world.random.random_range(0..self.mix.len())];
             let target = self.choose_target(world);
             tracing::info!(?now, ?fault, target, "playing");
+            self.strike(world, fault, &target);
+            self.repair_later(world, target);
+        }
+    }
+
+    /// Lets the `pause` pass, unless a schedule begins to be published. It then strikes in the middle of that.
+    pub fn ambush(&mut self, world: &mut World, pause: Duration) {
+        let offers = world
+            .offers
+            .clone()
+            .expect("its schedulers publish in pieces");
+        let before = offers.get();
+        if world.random.random_bool(0.05) {
+            self.calls.push(world.close_gate());
+        }
+        if (world.run_until(pause, |_| (offers.get() > before).then_some(()))).is_none() {
+            return;
+        }
+        // A publication is about ten messages and three syncs long.
+        let lasts = 5 * world.network.lock().max_latency + 3 * DISK_LATENCY;
+        for _ in 0..world.random.random_range(0..3) {
+            let wait = lasts.mul_f64(world.random.random());
+            world.run_for(wait);
+            let fault = AMBUSHES[world.random.random_range(0..AMBUSHES.len())];
+            let target = match world.random.random_range(0..8) {
+                scheduler @ 0..2 => SCHEDULERS[scheduler].into(),
+                _ => self.choose_target(world),
+            };
+            tracing::info!(now = ?world.now(), ?fault, target, "ambushing");
             self.strike(world, fault, &target);
             self.repair_later(world, target);
         }

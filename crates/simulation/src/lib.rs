@@ -60,6 +60,17 @@ pub fn simulate_horizon(seed: u64) -> Verdict {
     run(seed, Extra::Horizon)
 }
 
+/// [`simulate`] or [`simulate_horizon`], with schedules in pieces, and further faults in the middle of
+/// each publication.
+pub fn simulate_pieces(seed: u64) -> Verdict {
+    let extra = if seed % 4 < 3 {
+        Extra::Nothing
+    } else {
+        Extra::Horizon
+    };
+    run_with(seed, extra, true)
+}
+
 #[derive(PartialEq)]
 enum Extra {
     Nothing,
@@ -70,6 +81,10 @@ enum Extra {
 }
 
 fn run(seed: u64, extra: Extra) -> Verdict {
+    run_with(seed, extra, false)
+}
+
+fn run_with(seed: u64, extra: Extra, is_in_pieces: bool) -> Verdict {
     let mut bad_input = (extra == Extra::BadInput).then(BadInput::default);
     let mut world = World::new(seed, if seed.is_multiple_of(2) { 5 } else { 3 });
     if seed >= 64 && seed % 8 >= 6 {
@@ -77,6 +92,9 @@ fn run(seed: u64, extra: Extra) -> Verdict {
     }
     if extra == Extra::Horizon {
         world.use_stores();
+    }
+    if is_in_pieces {
+        world.publish_in_pieces();
     }
     if let Err(failure) = world.begin() {
         return Verdict::failed(failure);
@@ -94,8 +112,11 @@ fn run(seed: u64, extra: Extra) -> Verdict {
         if extra == Extra::Horizon {
             world.trouble_stores();
         }
-        let pause = world.random.random_range(10..100);
-        world.run_for(Duration::from_millis(pause));
+        let pause = Duration::from_millis(world.random.random_range(10..100));
+        match is_in_pieces {
+            true => faults.ambush(&mut world, pause),
+            false => world.run_for(pause),
+        }
     }
     faults.heal(&mut world);
     if let Some(bad_input) = bad_input {

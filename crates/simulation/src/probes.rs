@@ -61,7 +61,13 @@ impl World {
         };
         let versions = state.areas.into_iter().filter_map(|it| it.last_version);
         let schedule =
-            (state.last_ended).and_then(|it| Some((it.schedule?.payload, it.cycle.number)));
+            (state.last_ended.iter()).flat_map(|it| Some((it.schedule.as_ref()?, it.cycle.number)));
+        let schedule = schedule.flat_map(|(it, cycle)| {
+            [&it.payload]
+                .into_iter()
+                .chain(&it.pieces)
+                .map(move |it| (*it, cycle))
+        });
         let cycles = Vec::from_iter((versions.map(|it| (it.digest, it.cycle))).chain(schedule));
         let inputs = leader.peek(|it| Vec::from_iter(it.inputs().digests().map(|it| it.1)));
         let digests = cycles.iter().map(|it| it.0).chain(inputs);

@@ -1,5 +1,8 @@
 //! A scheduler that picks random setpoints, and now and then offers some outside a set.
 
+use std::cell::Cell;
+use std::num::NonZeroUsize;
+use std::rc::Rc;
 use std::time::Duration;
 
 use ledger::Frozen;
@@ -11,18 +14,25 @@ use tokio::time::sleep;
 
 use crate::site::REACH;
 
-/// Races its twin to publish for every closed gate.
-pub async fn run(client: Client, seed: u64) -> String {
+/// Counts the schedules that have begun to be published in pieces.
+pub type Offers = Rc<Cell<u64>>;
+
+/// Races its twin to publish for every closed gate. With `offers`, it does so in pieces.
+pub async fn run(client: Client, seed: u64, offers: Option<Offers>) -> String {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     loop {
-        if let Err(error) = attempt(&client, &mut random).await {
+        if let Err(error) = attempt(&client, &mut random, offers.as_ref()).await {
             tracing::debug!(%error, "no schedule this time");
             sleep(Duration::from_millis(50)).await;
         }
     }
 }
 
-async fn attempt(client: &Client, random: &mut ChaCha8Rng) -> Result<(), Error> {
+async fn attempt(
+    client: &Client,
+    random: &mut ChaCha8Rng,
+    offers: Option<&Offers>,
+) -> Result<(), Error> {
     let overview = client.overview().await?;
     if overview.cycle.closed_at.is_none() {
         return client.watch_gate(&overview).await.map(drop);
@@ -35,6 +45,14 @@ async fn attempt(client: &Client, random: &mut ChaCha8Rng) -> Result<(), Error> 
     let used = inputs
         .version
         .saturating_sub(u64::from(inputs.version > 0 && random.random_bool(0.3)));
+    let Some(offers) = offers else {
+        return client.publish_from(&frozen, &schedule, None, used).await;
+    };
+    let (header, parts) = (schedule.header().clone(), schedule.parts().into());
+    let grid = Vec::from_iter((0..random.random_range(0..3) * 100).map(|_| random.random::<u8>()));
+    let schedule = Schedule::with_grid(header, parts, grid, Default::default());
+    let client = client.sharing_by(NonZeroUsize::MIN.saturating_add(random.random_range(0..3)));
+    offers.set(offers.get() + 1);
     client.publish_from(&frozen, &schedule, None, used).await
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use promises::{Entry, Final, Record, Schedule, Violation};
 use protocol::{Client, Error, Span};
-use summary::{Digest, Summary};
+use summary::{Digest, Head, Summary};
 
 use crate::World;
 use crate::probes::unsound;
@@ -69,7 +69,7 @@ impl World {
         AREAS.iter().for_each(|area| self.set_paused(area, true));
         self.run_for(Duration::from_secs(1));
         let admin = self.admin();
-        let (end, payloads) = match self.call(LIMIT, read_back(admin)) {
+        let (end, payloads) = match self.call(LIMIT, read_back(admin, self.offers.is_some())) {
             Some(Ok(read)) => read,
             Some(Err(error)) => return Verdict::failed(format!("nothing can be read: {error}")),
             None => return Verdict::failed("nothing can be read in time".into()),
@@ -152,7 +152,7 @@ impl World {
     }
 }
 
-async fn read_back(admin: Client) -> Result<(Final, Payloads), Error> {
+async fn read_back(admin: Client, is_in_pieces: bool) -> Result<(Final, Payloads), Error> {
     let (mut end, mut payloads) = (Final::default(), Payloads::new());
     // A payload that is lost must show as that, and not as a call that never ends.
     let fetcher = admin.giving_up_after(Duration::from_secs(5));
@@ -180,6 +180,15 @@ async fn read_back(admin: Client) -> Result<(Final, Payloads), Error> {
         let Ok(schedule) = fetcher.schedule(cycle).await else {
             break;
         };
+        let stored = ended.schedule.map(|it| it.payload).filter(|_| is_in_pieces);
+        for bytes in fetcher.fetch(stored.as_slice()).await? {
+            let head = Head::decode(&bytes).ok().flatten();
+            let pieces = fetcher
+                .fetch(&Vec::from_iter(head.iter().flat_map(Head::pieces)))
+                .await?;
+            let all = (0..).zip(pieces.into_iter().chain([bytes]));
+            payloads.extend(all.map(|(place, it)| ((format!("piece {place}"), cycle), it)));
+        }
         let entry = |part: &summary::Part| {
             let report = reports
                 .iter()

@@ -25,7 +25,7 @@ use crate::site::BoxSite;
 use crate::stores::Stores;
 
 pub const AREAS: [&str; 4] = ["a1", "a2", "a3", "a4"];
-const SCHEDULERS: [&str; 2] = ["scheduler-1", "scheduler-2"];
+pub const SCHEDULERS: [&str; 2] = ["scheduler-1", "scheduler-2"];
 const PROBE_EVERY_TICKS: u128 = 10;
 /// Word of every start has got round after this long without a cut, a pause or a twin.
 const CALM: Duration = Duration::from_secs(2);
@@ -142,6 +142,7 @@ pub struct World {
     unrest_at: Duration,
     tuning: Tuning,
     pub(crate) stores: Stores,
+    pub(crate) offers: Option<scheduler::Offers>,
 }
 
 impl World {
@@ -166,6 +167,7 @@ impl World {
             failures: Vec::new(),
             unrest_at: Duration::ZERO,
             stores: Stores::default(),
+            offers: None,
             tuning: Tuning {
                 snapshot_every: [10, 40, 5000][random.random_range(0..3)],
                 log_room_bytes: random.random_range(0..4000),
@@ -222,6 +224,7 @@ impl World {
             Role::Scheduler => process.spawn(scheduler::run(
                 self.client(role, name),
                 self.random.random(),
+                self.offers.clone(),
             )),
             _ => {
                 let (client, site) = (self.client(role, name), self.sites[name].clone());
@@ -290,6 +293,11 @@ impl World {
         let machine = Machine::new(Role::Area, 0, self.replicas, &mut self.random);
         self.machines.insert(name.into(), machine);
         (self.sites).insert(name.into(), BoxSite::new(identity_on(name)));
+    }
+
+    /// Has each scheduler publish in pieces, from its next start.
+    pub fn publish_in_pieces(&mut self) {
+        self.offers.get_or_insert_default();
     }
 
     /// Gives each machine a second disk for its key, from its next start.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use flexgate_simulation::{
-    Loss, Verdict, World, simulate, simulate_deliveries, simulate_documents,
+    Loss, Verdict, World, simulate, simulate_deliveries, simulate_documents, simulate_pieces,
 };
 use objects::Condition;
 use planted::Bug;
@@ -74,6 +74,21 @@ fn a_schedule_from_old_inputs_is_caught() {
     planted::plant(Some(Bug::OldInputsUsed));
     let mut violations = (0..100).flat_map(|seed| simulate_deliveries(seed).violations);
     assert!(violations.any(|it| it.promise == Promise::Inputs));
+}
+
+#[test]
+fn each_breach_of_the_rules_for_pieces_is_caught() {
+    let breaches = [
+        (Bug::SetsUnchecked, Promise::Named),
+        (Bug::PieceOnOneDisk, Promise::Saved),
+        (Bug::PiecesUnnamed, Promise::Immutable),
+    ];
+    breaches.into_par_iter().for_each(|(bug, promise)| {
+        planted::plant(Some(bug));
+        let mut violations = (0..32).flat_map(|seed| simulate_pieces(seed).violations);
+        assert!(violations.any(|it| it.promise == promise), "{bug:?}");
+        planted::plant(None);
+    });
 }
 
 #[test]

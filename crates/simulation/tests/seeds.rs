@@ -2,7 +2,7 @@
 
 use flexgate_simulation::{
     simulate, simulate_bad_input, simulate_deliveries, simulate_documents, simulate_horizon,
-    simulate_hung, simulate_orders, simulate_pair, simulate_plant, simulate_rough,
+    simulate_hung, simulate_orders, simulate_pair, simulate_pieces, simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
 
@@ -45,6 +45,15 @@ fn history_that_moves_to_faulty_stores_is_all_served() {
     (0..32).into_par_iter().for_each(|seed| {
         let verdict = simulate_horizon(seed);
         assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+    });
+}
+
+#[test]
+fn a_schedule_in_pieces_is_whole_whatever_fails_in_the_middle_of_publishing() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let verdict = simulate_pieces(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+        assert!(verdict.schedules >= 3, "seed {seed}: {verdict}");
     });
 }
 
@@ -135,6 +144,7 @@ fn a_seed_replays_exactly() {
         let elsewhere = std::thread::spawn(move || simulate(seed).history);
         assert_eq!(simulate(seed).history, elsewhere.join().unwrap());
     }
+    assert!(simulate_pieces(0).history == simulate_pieces(0).history);
     assert!(simulate_plant(0).0.history == simulate_plant(0).0.history);
     assert_ne!(simulate(0).history, simulate(2).history);
 }

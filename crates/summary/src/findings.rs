@@ -12,7 +12,7 @@ use crate::{Element, Header, Kind, PERIOD, Studied, Violation, Violations};
 /// A branch that is only full may pass its rating by this much.
 const ROUNDING_MVA: f64 = 1e-3;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {
     pub ending: Ending,
     /// The part of the cost that is for violations.
@@ -83,7 +83,7 @@ impl std::fmt::Display for Binding {
 
 /// What is proved of a schedule. In every case its setpoints lie in their sets, its AC equations
 /// hold, and its violations are true.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Ending {
     /// Any violation is the least nearby, and so is the cost.
@@ -91,6 +91,7 @@ pub enum Ending {
     /// Any violation is the least nearby. The costs show how much cheaper it might be.
     Stopped,
     /// It has a violation that may be avoidable.
+    #[default]
     Unproven,
 }
 

@@ -33,7 +33,8 @@ pub use grid::limits::PERIODS as MAX_PERIODS;
 pub use miss::Miss;
 pub use prices::Prices;
 pub use schedule::{
-    Basis, Congestion, Costs, Delivery, FallbackReason, Header, Part, Schedule, ScheduleId,
+    Basis, Congestion, Costs, Delivery, FallbackReason, Head, Header, Part, Piece, Schedule,
+    ScheduleId, Share,
 };
 pub use security::{Loading, Security, Split, Studied, Trouble, Verdict};
 pub use summary::{Invalid, JsonFormat, Link, MAX_COLUMNS, Period, Quality, Summary, Term};

@@ -9,6 +9,8 @@
 //! Areas of every release read a delivery by position, so nothing in one may change. Whatever else a
 //! schedule says is a further leaf, which they see only as a hash in their proof.
 
+mod pieces;
+
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,6 +21,8 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::{Envelope, to_bytes};
 use crate::stored_part::StoredPart;
 use crate::{DecodeError, Digest, Findings, Quality, Violations, findings, merkle};
+
+pub use pieces::{Head, Piece, Share};
 
 pub type ScheduleId = Digest;
 
@@ -298,8 +302,18 @@ impl Schedule {
         findings: Option<FindingsPart>,
     ) -> Self {
         parts.sort_by(|a, b| a.area.cmp(&b.area));
-        let mut leaves = vec![leaf(&header)];
-        leaves.extend(parts.iter().map(|part| leaf(&part.as_delivered())));
+        let leaves = leaves_of(&parts);
+        Self::with_leaves(header, (parts, leaves), grid, findings)
+    }
+
+    /// The parts are in order, each with its leaf.
+    fn with_leaves(
+        header: Header,
+        (parts, mut leaves): (Vec<Part>, Vec<Digest>),
+        grid: Option<GridPart>,
+        findings: Option<FindingsPart>,
+    ) -> Self {
+        leaves.insert(0, leaf(&header));
         let bases: Vec<_> = parts.iter().map(|part| part.basis).collect();
         if bases.iter().any(|it| *it != it.as_delivered()) {
             leaves.push(named_leaf("bases", Digest::of(&to_bytes(&bases))));
@@ -524,6 +538,31 @@ impl Delivery {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         DELIVERY.open(bytes)
     }
+}
+
+fn leaves_of(parts: &[Part]) -> Vec<Digest> {
+    on_all_cores(parts, parts.len(), |part| leaf(&part.as_delivered()))
+}
+
+/// Maps items that have so many `parts` between them. A few aren't worth a thread.
+fn on_all_cores<T: Sync, R: Send>(
+    items: &[T],
+    parts: usize,
+    map: impl Fn(&T) -> R + Sync,
+) -> Vec<R> {
+    const PARTS_A_THREAD: usize = 130;
+    let threads = match parts / PARTS_A_THREAD {
+        0 | 1 => return items.iter().map(map).collect(),
+        most => most.min(std::thread::available_parallelism().map_or(1, usize::from)),
+    };
+    std::thread::scope(|scope| {
+        let chunks = items.chunks(items.len().div_ceil(threads));
+        let map = &map;
+        let each = chunks.map(|chunk| scope.spawn(move || Vec::from_iter(chunk.iter().map(map))));
+        let each = Vec::from_iter(each).into_iter();
+        each.flat_map(|it| it.join().expect("no map panics"))
+            .collect()
+    })
 }
 
 fn identify(header: &Header, root: Digest) -> ScheduleId {

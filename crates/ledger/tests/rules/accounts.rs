@@ -88,7 +88,7 @@ impl Story {
         }
         self.close();
         let mut command = publish(&format!("s{cycle}"), cycle, 0, [("a", plan.map(|_| cycle))]);
-        if let Command::Publish(_, particulars) = &mut command {
+        if let Command::Publish(_, particulars, _) = &mut command {
             particulars.targets = vec![Target {
                 setpoint,
                 plan,

@@ -85,6 +85,7 @@ pub fn publish<'a>(
             versions: versions.map(|(area, it)| (area.into(), it)).collect(),
         },
         Particulars::default(),
+        vec![Digest::of(b"a share")],
     )
 }
 

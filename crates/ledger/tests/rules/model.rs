@@ -85,7 +85,7 @@ impl Witness {
                 (self.feeder, self.current) = (index(&switch.feeder), [false; 2]);
             }
             Command::Close(..) => (self.closed, self.current_at_gate) = (true, self.current),
-            Command::Publish(publish, _) => {
+            Command::Publish(publish, ..) => {
                 self.published(publish, before.frozen(publish.cycle).unwrap());
                 self.owed |= publish.cycle == 1;
                 self.end(publish.cycle);

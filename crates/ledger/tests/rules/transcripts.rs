@@ -359,7 +359,7 @@ impl Player {
                 let areas = words.options.iter().filter(|(key, _)| key.len() == 1);
                 let versions = areas.map(|(&area, version)| (area, version.parse().ok()));
                 match publish(name, cycle, words.get("refreezes", refreezes), versions) {
-                    Command::Publish(publish, _) => Command::Publish(
+                    Command::Publish(publish, _, pieces) => Command::Publish(
                         publish,
                         Particulars {
                             deadline: words.time(),
@@ -369,6 +369,7 @@ impl Player {
                             ),
                             targets: Vec::new(),
                         },
+                        pieces,
                     ),
                     other => other,
                 }

@@ -9,6 +9,7 @@ mod inputs;
 mod lists;
 mod members;
 mod orders;
+mod pieces;
 mod plans;
 mod reads;
 mod renewal;
@@ -18,6 +19,7 @@ mod session;
 mod survey;
 mod vetting;
 
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -87,6 +89,8 @@ pub struct Client {
     replicas: Arc<Replicas>,
     history: Option<Arc<History>>,
     limit: Duration,
+    /// The areas in each share of a schedule, unless that goes by their number.
+    share: Option<NonZeroUsize>,
     /// Rung as each heartbeat is sent.
     beats: Arc<tokio::sync::Notify>,
 }
@@ -135,6 +139,7 @@ impl Client {
             replicas: Arc::new(Replicas::new(transport, addresses, seed)),
             history: history.map(Arc::new),
             limit: Duration::MAX,
+            share: None,
             beats: Arc::default(),
         }
     }
@@ -223,7 +228,7 @@ impl Client {
         let line = json!({"op": "publish", "cycle": cycle, "schedule_id": id, "inputs": inputs});
         let offer = Offer {
             refreezes: frozen.refreezes,
-            payload: schedule.encode().into(),
+            payload: self.store_pieces(frozen, schedule).await?,
             inputs,
         };
         self.write(line, With(offer, deadline)).await.map(drop)

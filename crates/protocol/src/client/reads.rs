@@ -4,11 +4,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{AreaView, Frozen, Overview};
 use serde_json::json;
-use summary::{Delivery, Digest, Schedule};
+use summary::{Delivery, Digest};
 
-use crate::calls::{
-    Encoded, Fetch, MAX_FETCH, ReadFrozen, ReadSchedule, Receive, Watch, WatchFleet,
-};
+use crate::calls::{Encoded, Fetch, MAX_FETCH, ReadFrozen, Receive, Watch, WatchFleet};
 use crate::{Client, Error};
 
 /// How long one poll waits at the replica before it is renewed.
@@ -169,17 +167,9 @@ impl Client {
         )
         .await
     }
-
-    /// A cycle's whole schedule.
-    pub async fn schedule(&self, cycle: u64) -> Result<Schedule, Error> {
-        let reply = self.call(ReadSchedule { cycle }).await?;
-        let schedule = Schedule::decode(&reply.payload).map_err(Error::invalid)?;
-        let found = (schedule.id(), schedule.header().cycle);
-        intact(found == (reply.schedule_id, cycle), schedule)
-    }
 }
 
-fn intact<T>(matches: bool, value: T) -> Result<T, Error> {
+pub(super) fn intact<T>(matches: bool, value: T) -> Result<T, Error> {
     let wrong = || Error::invalid("the registry's bytes are not the ones asked for");
     matches.then_some(value).ok_or_else(wrong)
 }

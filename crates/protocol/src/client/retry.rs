@@ -202,6 +202,17 @@ impl Replicas {
         Answer { reply, in_doubt }
     }
 
+    /// One attempt at this replica, which ends if it falls silent. `None` if another should be tried.
+    pub async fn try_at(
+        &self,
+        address: &str,
+        method: &'static str,
+        body: Bytes,
+    ) -> Option<Result<Bytes, Error>> {
+        let reply = self.attempt(address, method, body, 0).await.ok()?;
+        (!reply.as_ref().is_err_and(Error::is_transient)).then_some(reply)
+    }
+
     fn note_beat(&self, address: &str, reply: Result<Health, Error>) {
         let beat = (reply.is_ok_and(|it| it.serving)).then(|| (address.into(), Instant::now()));
         *self.last_beat.lock().expect("no holder panics") = beat;

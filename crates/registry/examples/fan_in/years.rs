@@ -234,6 +234,7 @@ fn records_of(
         })
     }));
     let schedule = Some(Published {
+        pieces: Vec::new(),
         id,
         payload: payload.digest(),
         scheduler: "scheduler".into(),

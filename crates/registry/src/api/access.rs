@@ -16,7 +16,7 @@ fn roles(method: Method) -> &'static [Role] {
         | AddReadings | Report | SendPlan => &[Area],
         Renew => &[Area, Operator, Scheduler, Viewer],
         Switch => &[Area, Admin],
-        Publish | WatchPlans => &[Scheduler],
+        StorePiece | Publish | WatchPlans => &[Scheduler],
         DeliverInputs | Delay | Close | Skip | Redate => &[Scheduler, Admin],
         // These hold every area's price, and the transmission grid.
         ReadFrozen | ReadInputs => &[Scheduler, Admin, Viewer],

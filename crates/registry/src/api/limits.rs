@@ -50,7 +50,7 @@ impl Limits {
     pub fn admit(&self, identity: &Identity, method: Method) -> Result<Admission, Error> {
         let max_bytes = match method {
             Method::Submit => MAX_SUMMARY_BYTES + SMALL_REQUEST_BYTES,
-            Method::Publish | Method::DeliverInputs => MAX_MESSAGE_BYTES,
+            Method::StorePiece | Method::Publish | Method::DeliverInputs => MAX_MESSAGE_BYTES,
             Method::Declare | Method::AddReadings => 2 * SMALL_REQUEST_BYTES,
             _ => SMALL_REQUEST_BYTES,
         };

@@ -11,6 +11,7 @@ mod limits;
 mod lists;
 mod lobby;
 mod plans;
+mod publishing;
 mod reads;
 mod releases;
 mod renewal;
@@ -168,6 +169,7 @@ impl<'a> Visit<'a> {
             Method::DeliverInputs => run(body, move |call| self.deliver_inputs(call)),
             Method::Delay => run(body, move |call| self.commit(call, Command::Delay)),
             Method::Close => run(body, move |call| self.close(call)),
+            Method::StorePiece => run(body, move |call| self.store_piece(call)),
             Method::Publish => run(body, move |call| self.publish(call)),
             Method::Skip => run(body, move |call| self.skip(call)),
             Method::Redate => run(body, move |call| self.redate(call)),

@@ -9,7 +9,7 @@ use protocol::calls::{
     With,
 };
 use protocol::{Error, Health, Role, Span};
-use summary::{Schedule, Summary};
+use summary::{Schedule, Share, Summary};
 use tokio::time::{Instant, timeout};
 
 use super::Visit;
@@ -179,6 +179,10 @@ impl Visit<'_> {
         if !self.reads_all() {
             // A summary names its area, and only that area could have submitted it.
             for (payload, digest) in payloads.iter().zip(digests) {
+                // Every party may read every area's setpoints.
+                if Share::is_in(payload) {
+                    continue;
+                }
                 let area = Summary::decode(payload).map(|summary| summary.area);
                 // An input file may be short enough to guess, and a denial would confirm the guess.
                 if area.is_err() && Schedule::decode(payload).is_err() {

@@ -1,85 +1,22 @@
-//! Publishing a schedule, and handing it out.
+//! Handing a schedule out.
 
 use std::sync::Arc;
 
-use jiff::Timestamp;
-use ledger::{Command, Ledger, Particulars, Publish, Published};
-use planted::Bug;
+use bytes::Bytes;
+use ledger::Published;
 use protocol::calls::{
-    Done, Encoded, ListCycles, Offer, ReadSchedule, ReadSetpoints, Receive, Setpoints, With,
+    Encoded, ListCycles, MAX_MESSAGE_BYTES, ReadSchedule, ReadSetpoints, Receive, Setpoints, With,
 };
 use protocol::{Error, Span};
-use summary::{Digest, Schedule};
+use summary::{Head, Schedule};
 
 use super::Visit;
-use crate::containment::check_every_set;
-use crate::payloads::Purpose;
+use crate::schedules::at_length;
+
+/// It leaves room for the rest of the reply.
+const MOST_WHOLE_BYTES: usize = MAX_MESSAGE_BYTES - 1024;
 
 impl Visit<'_> {
-    pub async fn publish(self, offer: With<Offer, Option<Timestamp>>) -> Result<Done, Error> {
-        let With(
-            Offer {
-                refreezes,
-                payload,
-                inputs,
-            },
-            deadline,
-        ) = offer;
-        let (digest, bytes) = (Digest::of(&payload), payload.clone());
-        let schedule = self
-            .replica
-            .schedules
-            .get(digest, async { Ok(bytes) })
-            .await?;
-        let (schedule_id, cycle) = (schedule.id(), schedule.header().cycle);
-        // The cycle and its refreezes name one frozen state, so this replica's own copy will do if
-        // it has that one. The ledger checks both again.
-        let look = |ledger: &Ledger| Ok(ledger.frozen(cycle).cloned());
-        let frozen = match self.peek(look)? {
-            Ok(frozen) if frozen.refreezes == refreezes => Ok(frozen),
-            _ => self.read(look).await?,
-        };
-        let frozen = match frozen {
-            Ok(frozen) => frozen,
-            Err(refusal) => {
-                return match self.published(cycle).await {
-                    Ok(published) if published.id == schedule_id => Ok(Done {}),
-                    Ok(_) if Bug::ScheduleChanged.is_planted() => Ok(Done {}),
-                    Ok(_) | Err(Error::NotFound(_)) => Err(refusal.into()),
-                    Err(error) => Err(error),
-                };
-            }
-        };
-        frozen.check_refreezes(refreezes)?;
-        frozen.check(&schedule)?;
-        let stored = async {
-            Ok(self
-                .replica
-                .store_payload(payload, Purpose::Schedule, Some(&frozen.cycle))
-                .await?)
-        };
-        let checked = check_every_set(&self.replica.fetcher, &schedule);
-        let (targets, stored) = futures::try_join!(checked, stored)?;
-
-        let parts = schedule.parts().iter();
-        let publish = Publish {
-            cycle,
-            refreezes,
-            schedule_id,
-            payload: stored.digest,
-            scheduler: self.caller.identity.name.clone(),
-            versions: parts.map(|p| (p.area.clone(), p.basis.version())).collect(),
-        };
-        let particulars = Particulars {
-            deadline,
-            inputs,
-            alarms: schedule.alarms(),
-            targets,
-        };
-        let published = self.propose(Command::Publish(publish, particulars), Some(stored));
-        published.await.map(|_| Done {})
-    }
-
     pub async fn receive(self, call: Receive) -> Result<Encoded, Error> {
         let (area, cycle) = (call.area, call.cycle);
         match call.wait_ms {
@@ -107,24 +44,57 @@ impl Visit<'_> {
         })
     }
 
-    pub async fn read_schedule(self, call: ReadSchedule) -> Result<Encoded, Error> {
+    pub async fn read_schedule(
+        self,
+        With(call, takes_head): With<ReadSchedule, bool>,
+    ) -> Result<Encoded, Error> {
         self.check_in().await?;
         let published = self.published(call.cycle).await?;
+        let stored = self.replica.payload(published.payload).await?;
         // The generators' outputs, and the grid's prices and weak points, are the transmission operator's own.
-        let payload = match self.reads_all() {
-            true => self.replica.payload(published.payload).await?,
-            false => (self.schedule(call.cycle).await?.for_parties().encode()).into(),
+        let payload = match (
+            Head::decode(&stored).map_err(Error::invalid)?,
+            self.reads_all(),
+        ) {
+            (None, true) => stored,
+            (Some(_), true) if takes_head => stored,
+            (Some(head), false) if takes_head => head.for_parties().encode().into(),
+            (Some(head), true) => self.whole_with_grid(call.cycle, &head).await?,
+            (_, false) => {
+                let schedule = self.schedule(call.cycle).await?;
+                at_length(|| Ok(schedule.for_parties().encode()))?.into()
+            }
         };
+        if payload.len() > MOST_WHOLE_BYTES {
+            return Err(Error::invalid(
+                "the schedule is too large for one reply: ask with `takes_head`",
+            ));
+        }
         Ok(Encoded {
             schedule_id: published.id,
             payload,
         })
     }
 
+    /// Without the grid's part, if there is no room for that.
+    async fn whole_with_grid(self, cycle: u64, head: &Head) -> Result<Bytes, Error> {
+        let (schedule, slices) =
+            futures::try_join!(self.schedule(cycle), self.replica.slices(head))?;
+        at_length(|| {
+            let bytes = Schedule::clone(&schedule).with_slices(&slices)?.encode();
+            Ok(match bytes.len() <= MOST_WHOLE_BYTES {
+                true => bytes.into(),
+                false => schedule.withholding_grid().encode().into(),
+            })
+        })
+    }
+
     async fn schedule(self, cycle: u64) -> Result<Arc<Schedule>, Error> {
         let published = self.published(cycle).await?;
         let bytes = async { Ok(self.replica.payload(published.payload).await?) };
-        self.replica.schedules.get(published.payload, bytes).await
+        let schedule = self.replica.schedule(published.payload, bytes).await;
+        self.replica.schedules.end(cycle);
+        schedule
     }
 
     /// A schedule never changes, so this replica's own copy will do if it has it.

@@ -80,7 +80,10 @@ impl Lookback {
         let files = self.all_inputs().flat_map(Inputs::digests);
         let late = self.all_inputs().flat_map(|it| it.files.values());
         let late = late.flat_map(|it| &it.late).map(|it| it.digest);
-        (schedules.map(|it| it.payload).chain(files.map(|it| it.1))).chain(late)
+        (schedules
+            .flat_map(Published::payloads)
+            .chain(files.map(|it| it.1)))
+        .chain(late)
     }
 
     fn all_inputs(&self) -> impl Iterator<Item = &Inputs> {

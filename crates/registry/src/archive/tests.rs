@@ -72,6 +72,7 @@ async fn a_schedule_is_found_by_its_id_in_a_few_pages_and_an_earlier_releases_by
             ..ledger.cycle().unwrap().clone()
         };
         let schedule = Some(ledger::Published {
+            pieces: Vec::new(),
             id: id(number),
             payload: id(0),
             scheduler: String::new(),

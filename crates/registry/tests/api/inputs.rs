@@ -10,7 +10,7 @@ use summary::Digest;
 
 use crate::exchange::*;
 
-fn changes<const N: usize>(files: [(&str, Option<&[u8]>); N]) -> BTreeMap<String, FileChange> {
+pub fn changes<const N: usize>(files: [(&str, Option<&[u8]>); N]) -> BTreeMap<String, FileChange> {
     let change = |(name, content): (&str, Option<&[u8]>)| {
         let (content, dated) = (content.map(Bytes::copy_from_slice), START);
         (

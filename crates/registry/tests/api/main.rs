@@ -10,6 +10,7 @@ mod limits;
 mod lists;
 mod outage;
 mod parties;
+mod pieces;
 mod plans;
 mod releases;
 mod statements;

@@ -1,0 +1,144 @@
+//! Sends a large schedule in pieces, to all replicas at once, and reads one back.
+//!
+//! Each replica takes the next piece whenever it has room. So a silent one gets none, and a far or a
+//! slow one gets fewer.
+
+use std::num::NonZeroUsize;
+use std::sync::Mutex;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledger::{Frozen, Rule};
+use summary::{Digest, Head, Schedule, Share};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::reads::intact;
+use crate::calls::{Call, Message, Ping, ReadSchedule, StorePiece, With};
+use crate::{Client, Error};
+
+/// A schedule with no more areas, and no larger a grid's part, goes whole. Pieces would cost it two
+/// round trips more, to share a check of a few milliseconds.
+const WHOLE_AREAS: usize = 32;
+const WHOLE_GRID_BYTES: usize = 1 << 20;
+/// Three or five replicas can take so many evenly.
+const SHARES: usize = 15;
+/// About 1 MB.
+const MOST_IN_A_SHARE: usize = 256;
+/// For each replica, so that one piece can arrive while another is checked, and a third is synced.
+const AT_ONCE: usize = 3;
+const PIECES_A_FETCH: usize = 4;
+
+impl Client {
+    /// A clone that publishes every schedule in pieces, with so many areas in a share.
+    pub fn sharing_by(&self, areas: NonZeroUsize) -> Self {
+        Self {
+            share: Some(areas),
+            ..self.clone()
+        }
+    }
+
+    /// Gives what is left to publish: the head, or the whole of a small schedule.
+    pub(super) async fn store_pieces(
+        &self,
+        frozen: &Frozen,
+        schedule: &Schedule,
+    ) -> Result<Bytes, Error> {
+        let (areas, grid) = (
+            schedule.parts().len(),
+            schedule.grid().map_or(0, <[u8]>::len),
+        );
+        let each = match self.share {
+            Some(each) => each.get(),
+            None if areas <= WHOLE_AREAS && grid <= WHOLE_GRID_BYTES => {
+                return Ok(schedule.encode().into());
+            }
+            None => areas
+                .div_ceil(SHARES)
+                .clamp(WHOLE_AREAS / 2, MOST_IN_A_SHARE),
+        };
+        let (head, pieces) = schedule.split(each);
+        let head = Bytes::from(head.encode());
+        let pieces = pieces.into_iter().map(Bytes::from).chain([head.clone()]);
+        match self.deal(frozen.refreezes, pieces.collect()).await {
+            // The cycle may have ended with this very schedule, which only `Publish` can say.
+            Err(error) if error.rule() != Some(Rule::Cycle) => Err(error),
+            _ => Ok(head),
+        }
+    }
+
+    /// Returns once every piece is stored, or one is refused.
+    async fn deal(&self, refreezes: u32, pieces: Vec<Bytes>) -> Result<(), Error> {
+        let left = watch::Sender::new(pieces.len());
+        let queue = Mutex::new(pieces.into_iter());
+        let next = || {
+            let payload = queue.lock().expect("no holder panics").next()?;
+            Some(StorePiece { refreezes, payload })
+        };
+        // With no address, it follows the client's own choice, so that some lane always goes on.
+        let lane = async |address: Option<&str>| {
+            while let Some(piece) = next() {
+                let tried = async {
+                    let attempt = (self.replicas).try_at(
+                        address?,
+                        StorePiece::METHOD,
+                        piece.clone().encode(),
+                    );
+                    timeout(self.limit, attempt).await.ok()?
+                };
+                let tried = tried.await;
+                let has_failed = address.is_some() && tried.is_none();
+                match tried {
+                    Some(reply) => drop(reply?),
+                    None => _ = self.call(piece).await?,
+                }
+                left.send_modify(|it| *it -= 1);
+                if has_failed {
+                    break;
+                }
+            }
+            Ok::<_, Error>(())
+        };
+        let (lane, home, members) = (&lane, self.replicas.home(), self.replicas.members());
+        let lanes_to = async |address: &String| {
+            let health = self.replicas.call_at(address, Ping {}).await;
+            let count = match health.is_ok_and(|it| it.serving) {
+                true => AT_ONCE - usize::from(*address == home),
+                false => 0,
+            };
+            try_join_all((0..count).map(|_| lane(Some(address)))).await
+        };
+        let (mut left, others) = (left.subscribe(), try_join_all(members.iter().map(lanes_to)));
+        tokio::select! {
+            biased;
+            _ = left.wait_for(|it| *it == 0) => Ok(()),
+            ended = async { futures::try_join!(lane(None), others) } => ended.map(drop),
+        }
+    }
+
+    /// A cycle's whole schedule.
+    pub async fn schedule(&self, cycle: u64) -> Result<Schedule, Error> {
+        let reply = self.call(With(ReadSchedule { cycle }, true)).await?;
+        let schedule = match Head::decode(&reply.payload).map_err(Error::invalid)? {
+            Some(head) => {
+                let (shares, slices) = futures::try_join!(
+                    self.fetch_pieces(&head.shares),
+                    self.fetch_pieces(&head.slices)
+                )?;
+                let shares = shares.iter().map(|it| Share::decode(it));
+                (shares.collect::<Result<_, _>>())
+                    .and_then(|it| head.assemble(it)?.with_slices(&slices))
+            }
+            None => Schedule::decode(&reply.payload),
+        };
+        let schedule = schedule.map_err(Error::invalid)?;
+        let found = (schedule.id(), schedule.header().cycle);
+        intact(found == (reply.schedule_id, cycle), schedule)
+    }
+
+    async fn fetch_pieces(&self, digests: &[Digest]) -> Result<Vec<Bytes>, Error> {
+        let fetches = Vec::from_iter(digests.chunks(PIECES_A_FETCH).map(|it| self.fetch(it)));
+        stream::iter(fetches).buffered(2).try_concat().await
+    }
+}
