@@ -81,8 +81,7 @@ impl<'a> Devices<'a> {
                         shortfall_mw: shortfall * day.network.base_mva,
                     });
                 }
-                let room_for_q = (most_squared - output.re.powi(2)).max(0.0).sqrt();
-                output.im = output.im.clamp(-room_for_q, room_for_q);
+                keep_circle(output, most_squared);
                 *energy -= store.drain(output.re);
             }
         }
@@ -90,6 +89,29 @@ impl<'a> Devices<'a> {
             failure.map_or_else(|| Ok(store.map(limit_of)), Err)
         };
         failures.into_iter().zip(most_changed).map(spent).collect()
+    }
+
+    /// As [`Self::keep_limits`] in any one period, but for the stores' energy.
+    pub fn keep_ratings(&self, figures: &Period, outputs: &mut [Complex]) {
+        self.keep_powers(figures, outputs);
+        for store in &self.day.stores {
+            let most_squared = self.day.devices[store.device].s_max.powi(2);
+            if outputs[store.device].norm_sqr() > most_squared {
+                keep_circle(&mut outputs[store.device], most_squared);
+            }
+        }
+    }
+
+    /// Takes the stores through the next period, which is `period`, with outputs that keep their ratings.
+    /// Returns whether they have the energy for that. If not, later periods mean nothing.
+    pub fn give(&mut self, period: usize, outputs: &[Complex]) -> bool {
+        let mut has_all = true;
+        for (store, energy) in self.day.stores.iter().zip(&mut self.energies) {
+            *energy -= store.drain(outputs[store.device].re);
+            has_all &=
+                (store.energy_min[period] <= *energy) & (*energy <= store.energy_max[period]);
+        }
+        has_all
     }
 
     /// Each device's least and most P in the next period, which is `period`.
@@ -134,6 +156,11 @@ impl<'a> Devices<'a> {
     }
 }
 
+fn keep_circle(output: &mut Complex, most_squared: f64) {
+    let room_for_q = (most_squared - output.re.powi(2)).max(0.0).sqrt();
+    output.im = output.im.clamp(-room_for_q, room_for_q);
+}
+
 /// The first period's outputs, held to the devices' limits.
 pub fn lawful(day: &Day, mut outputs: Vec<Complex>) -> Vec<Complex> {
     for store in &day.stores {
@@ -144,8 +171,7 @@ pub fn lawful(day: &Day, mut outputs: Vec<Complex>) -> Vec<Complex> {
     }
     Devices::new(day).keep_powers(&day.period(0), &mut outputs);
     for (output, device) in outputs.iter_mut().zip(&day.devices) {
-        let room_for_q = (device.s_max.powi(2) - output.re.powi(2)).max(0.0).sqrt();
-        output.im = output.im.clamp(-room_for_q, room_for_q);
+        keep_circle(output, device.s_max.powi(2));
     }
     outputs
 }

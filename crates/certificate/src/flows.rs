@@ -92,7 +92,7 @@ impl<'a> Flows<'a> {
     }
 
     /// Whether each case keeps every limit of the network and the exchange, and makes its setpoint.
-    /// Each of those comes with its declared tolerance, in MVA.
+    /// Each of those comes with its declared tolerance, in MVA. It gives the exchange that was held to the setpoint.
     ///
     /// If plants give less than they are `asked`, within the stated error, the exchange may rise by that.
     pub fn judge(
@@ -100,7 +100,7 @@ impl<'a> Flows<'a> {
         given: &[Case],
         asked: Option<&[Case]>,
         setpoints: &[(Complex, f64)],
-    ) -> Vec<Result<(), Breach>> {
+    ) -> Vec<Result<Complex, Breach>> {
         let (day, aimed) = (self.day, asked.map(|it| self.solve(it)));
         let (made, worst) = (self.solve(given), self.worst_limits());
         let at_edges = Vec::from_iter(day.flow.edges().iter().map(|it| self.solve_by(it, given)));
@@ -121,7 +121,7 @@ impl<'a> Flows<'a> {
             }
             match (aimed - setpoint).norm() {
                 miss if miss > ALLOWED_MISS + tolerance => Err(Breach::Miss(miss)),
-                _ => Ok(()),
+                _ => Ok(aimed),
             }
         };
         (0..given.len()).map(judge).collect()

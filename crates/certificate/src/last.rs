@@ -2,12 +2,15 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-/// The last value that was built, under a key of all that went into it.
-pub struct Last<K, T>(Mutex<Option<(K, Arc<T>)>>);
+/// An area's proofs are for its whole band, and for its middle alone.
+const KEPT: usize = 2;
+
+/// The values that were used last, each under a key of all that went into it.
+pub struct Last<K, T>(Mutex<Vec<(K, Arc<T>)>>);
 
 impl<K: PartialEq, T> Last<K, T> {
     pub const fn empty() -> Self {
-        Self(Mutex::new(None))
+        Self(Mutex::new(Vec::new()))
     }
 
     pub fn or_build<E>(
@@ -16,11 +19,16 @@ impl<K: PartialEq, T> Last<K, T> {
         build: impl FnOnce() -> Result<Arc<T>, E>,
     ) -> Result<Arc<T>, E> {
         let last = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some((_, kept)) = last().as_ref().filter(|it| it.0 == key) {
-            return Ok(kept.clone());
+        let mut all = last();
+        if let Some(place) = all.iter().position(|it| it.0 == key) {
+            all[..=place].rotate_right(1);
+            return Ok(all[0].1.clone());
         }
+        drop(all);
         let built = build()?;
-        *last() = Some((key, built.clone()));
+        let mut all = last();
+        all.insert(0, (key, built.clone()));
+        all.truncate(KEPT);
         Ok(built)
     }
 }

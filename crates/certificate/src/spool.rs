@@ -212,6 +212,14 @@ impl Blob {
         })
     }
 
+    /// Of the bytes that it was saved with. Older evidence doesn't say.
+    pub fn digest(&self) -> Option<Digest> {
+        match self {
+            Self::Held(bytes) => Some(Digest::of(bytes)),
+            Self::Spooled(_, place) => place.digest,
+        }
+    }
+
     pub fn file(&self) -> Option<&Path> {
         match self {
             Self::Held(_) => None,

@@ -176,6 +176,18 @@ impl Course<'_> {
         from: usize,
         mut visit: impl FnMut(usize, Vec<Lane>, &mut Flows) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
+        let periods = Vec::from_iter(from..self.day.periods);
+        self.aim_at(&periods, |periods, lanes, flows| {
+            visit(periods[0], lanes, flows)
+        })
+    }
+
+    /// The same for any periods. Each batch comes with its own.
+    pub fn aim_at(
+        &self,
+        periods: &[usize],
+        mut visit: impl FnMut(&[usize], Vec<Lane>, &mut Flows) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
         let Self { day, evidence, .. } = *self;
         let (mut flows, stand) = (
             Flows::new(day, self.voltages[0]),
@@ -183,37 +195,42 @@ impl Course<'_> {
         );
         let places = blender::places(day, evidence);
         let mut buffers = <[Vec<u8>; LANES]>::default();
-        for first in (from..day.periods).step_by(LANES) {
+        for periods in periods.chunks(LANES) {
             if !self.goes_on() {
                 return Err(Failure {
-                    period: first,
+                    period: periods[0],
                     limit: "a search that was abandoned".into(),
                     shortfall_mw: 0.0,
                 });
             }
-            let periods = first..day.periods.min(first + LANES);
-            let opened = periods.zip(&mut buffers).map(|page @ (period, _)| {
-                Opened::new(day, evidence, places.as_deref(), page, self.overlooked)
-                    .ok_or_else(|| damaged(period))
-            });
+            let opened = periods
+                .iter()
+                .copied()
+                .zip(&mut buffers)
+                .map(|page @ (period, _)| {
+                    Opened::new(day, evidence, places.as_deref(), page, self.overlooked)
+                        .ok_or_else(|| damaged(period))
+                });
             let opened = opened.collect::<Result<Vec<_>, _>>()?;
-            let lanes = opened.iter().zip(&self.setpoints[first..]);
+            let lanes = opened
+                .iter()
+                .zip(periods.iter().map(|&it| &self.setpoints[it]));
             let mut lanes: Vec<Lane> = lanes
                 .map(|(opened, setpoint)| {
                     Lane::new(self.blended.unwrap_or(day), opened, setpoint, &stand)
                 })
                 .collect();
             lanes.iter_mut().for_each(|it| it.is_hasty = self.mends);
-            for (lane, anchor) in lanes.iter_mut().zip(self.anchors.iter().skip(first)) {
-                if let Some(anchor) = anchor {
+            for (lane, &period) in lanes.iter_mut().zip(periods) {
+                if let Some(Some(anchor)) = self.anchors.get(period) {
                     lane.keep(anchor, true, &mut flows);
                 }
             }
             lane::aim(&mut lanes, &mut flows);
             if let Some(lane) = lanes.iter().position(Lane::is_damaged) {
-                return Err(damaged(first + lane));
+                return Err(damaged(periods[lane]));
             }
-            visit(first, lanes, &mut flows)?;
+            visit(periods, lanes, &mut flows)?;
         }
         Ok(())
     }
@@ -306,7 +323,7 @@ impl Course<'_> {
                 Err(Breach::Network(limit)) => (limit, lane.retreat()),
                 Err(Breach::Exchange(limit, beyond)) => (limit, beyond),
                 Err(Breach::Miss(miss)) => (spent.unwrap_or_else(|| REACH.into()), miss),
-                Ok(()) => {
+                Ok(_) => {
                     afresh.prove(period, lane)?;
                     if period == 0 {
                         done.ends = self.ends(lane);

@@ -137,6 +137,10 @@ impl<'a> Lane<'a> {
         (self.figures, &mut self.outputs)
     }
 
+    pub fn poles(&self) -> usize {
+        self.blender.triangulation.poles.len()
+    }
+
     /// What the real devices must make of its setpoint, in MVA.
     pub fn own_target(&self) -> Complex {
         self.target - self.nudge

@@ -78,8 +78,10 @@ pub fn proved_day(evidence: &Evidence) -> Option<Day> {
 
 /// Each period's change. It is empty if the day is the one that was proved.
 pub fn changes(day: &Day, evidence: &Evidence) -> Vec<Change> {
-    if evidence.basis() == Ok(Basis::Day(day.stored())) {
-        return Vec::new();
+    if let Ok(Basis::Day(stored)) = evidence.basis()
+        && let Some(differs) = stored.differs_in_energy(day)
+    {
+        return vec![Change::Energy; if differs { day.periods } else { 0 }];
     }
     let Some(proved) = proved_day(evidence).filter(|it| has_same_limits(it, day)) else {
         return vec![Change::Unforeseen(Vec::new()); day.periods];

@@ -5,6 +5,7 @@
 //! has made the summary's proof lapse, [`certificate::Judge`] proves it too.
 
 mod afresh;
+mod again;
 mod anchors;
 mod blender;
 mod cheapest;
@@ -14,6 +15,7 @@ mod fit;
 mod follow;
 mod lane;
 mod lapse;
+mod memory;
 mod mend;
 mod mending;
 mod reserves;
@@ -26,6 +28,7 @@ pub use cheapest::Request;
 pub use columns::complete;
 pub use fit::fit_stores;
 pub use lane::sketch;
+pub use memory::Memory;
 pub use reserves::Reserves;
 
 use std::ops::ControlFlow;
@@ -199,7 +202,17 @@ pub fn verify(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Result<
 
 /// The same, with the outputs of every period before the first that fails.
 pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Carried {
-    carry(day, evidence, setpoints, None)
+    carry(day, evidence, setpoints, None, None)
+}
+
+/// The same, at the cost of what has changed since the last series that the `memory` has seen.
+pub fn verify_again(
+    day: &Day,
+    evidence: &Evidence,
+    setpoints: &[Vec<f64>],
+    memory: &Memory,
+) -> Carried {
+    carry(day, evidence, setpoints, Some(memory), None)
 }
 
 /// The same where no verdict rests on it. It gives up sooner on stores that fall short, and at once if
@@ -208,12 +221,19 @@ pub fn verify_at_leisure(
     day: &Day,
     evidence: &Evidence,
     setpoints: &[Vec<f64>],
+    memory: &Memory,
     pause: Pause,
 ) -> Carried {
-    carry(day, evidence, setpoints, Some(pause))
+    carry(day, evidence, setpoints, Some(memory), Some(pause))
 }
 
-fn carry(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>], pause: Option<Pause>) -> Carried {
+fn carry(
+    day: &Day,
+    evidence: &Evidence,
+    setpoints: &[Vec<f64>],
+    memory: Option<&Memory>,
+    pause: Option<Pause>,
+) -> Carried {
     let is_whole = |setpoint: &&Vec<f64>| {
         setpoint.len() >= 2 && setpoint.iter().all(|value| value.is_finite())
     };
@@ -248,7 +268,8 @@ fn carry(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>], pause: Option<P
         roomy_from: 1,
         pause,
     };
-    course.or_as_proved(|it| it.follow(&exchanges))
+    let again = memory.and_then(|it| it.with_blends(|it| course.follow_again(it)));
+    again.unwrap_or_else(|| course.or_as_proved(|it| it.follow(&exchanges)))
 }
 
 /// The same for the first period alone, whatever becomes of the rest.

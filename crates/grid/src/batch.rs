@@ -203,6 +203,17 @@ impl Day {
         Vec::from_iter((0..figures.len()).map(|lane| (exchanges[lane], own(lane))))
     }
 
+    /// One device's [planned](Period::plan) active power, without the rest of its period.
+    #[inline]
+    pub fn planned_power(&self, period: usize, device: usize) -> f64 {
+        let (range, stored) = (self.range(period, device), |it: usize| {
+            self.stores[it].plan[period]
+        });
+        self.devices[device]
+            .planned(range, &self.profiles[period], stored)
+            .re
+    }
+
     /// For each period, a hash. Where two are equal, in any two days, so are their [lasting
     /// parts](Self::lasting_digest), and every part of their [`Period`] but the plan.
     pub fn period_digests(&self) -> Vec<[u8; 32]> {

@@ -39,6 +39,8 @@ const LONGEST_HEAD_START: Duration = Duration::from_mins(1);
 pub struct Board {
     /// None if it can't be used.
     slots: &'static [Slot],
+    /// When work that is more urgent than an outlook last had to wait.
+    crowded: Option<&'static AtomicU64>,
     pub cores: usize,
     lease: Duration,
 }
@@ -75,6 +77,7 @@ impl Board {
     /// One on which every claim has its turn at once.
     pub const NONE: Self = Self {
         slots: &[],
+        crowded: None,
         cores: 1,
         lease: LEASE,
     };
@@ -85,7 +88,7 @@ impl Board {
             let cores = rustix::thread::sched_getaffinity(None).unwrap_or_default();
             let mut name = DefaultHasher::new();
             (rustix::process::geteuid().as_raw(), cores).hash(&mut name);
-            let path = format!("/dev/shm/flexgate-turns-4-{:x}", name.finish());
+            let path = format!("/dev/shm/flexgate-turns-5-{:x}", name.finish());
             Board::open(Path::new(&path), cores.count() as usize)
         });
         *BOARD
@@ -108,8 +111,10 @@ impl Board {
         let slots = slots.inspect_err(|error| {
             tracing::info!(%error, "areas can't take turns through {}", path.display());
         });
+        let (first, slots) = slots.unwrap_or_default().split_first().unzip();
         Self {
             slots: slots.unwrap_or_default(),
+            crowded: first.map(|it| &it.renewed),
             cores: cores.max(1),
             lease: LEASE,
         }
@@ -125,6 +130,12 @@ impl Board {
     /// How long all claims would keep all cores busy, if the board can be used.
     pub fn backlog(self) -> Option<Duration> {
         (!self.slots.is_empty()).then(|| self.time_for(self.live(now())))
+    }
+
+    /// Whether verifications, outputs or summaries have had to wait for a core within that time.
+    pub fn was_crowded_within(self, time: Duration) -> bool {
+        let since = |it: &AtomicU64| now().abs_diff(it.load(SeqCst));
+        (self.crowded).is_some_and(|it| since(it) < time.as_micros() as u64)
     }
 
     /// How long a claim needs a core, in the mean.
@@ -289,6 +300,13 @@ impl Claim {
         }
         if rank <= self.board.admit(now) {
             return true;
+        }
+        if let Some(crowded) = self
+            .board
+            .crowded
+            .filter(|_| rank < self.rank(Urgency::Outlook) - self.made)
+        {
+            crowded.store(now, SeqCst);
         }
         // It looks once more after it counts as asleep, so that no turn comes unnoticed in between.
         slot.inspect(|slot| slot.is_asleep.store(1, SeqCst));

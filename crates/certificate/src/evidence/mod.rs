@@ -81,6 +81,11 @@ impl Evidence {
         self.pages.len()
     }
 
+    /// It stays the same while a period is carried from one summary to the next.
+    pub fn page_digest(&self, period: usize) -> Option<Digest> {
+        self.pages[period].digest()
+    }
+
     /// The same with only its first page, to follow that period's setpoint with.
     pub fn first_period(&self) -> Self {
         let mut first = self.clone();

@@ -5,6 +5,9 @@ use grid::{Complex, Day, Store};
 /// Per unit. Energies that are summed in another order differ by less.
 const ROUNDING: f64 = 1e-9;
 
+/// Each one's series lie apart from the next one's, so a few go through the day together.
+const TOGETHER: usize = 8;
+
 /// For each period and store, the least and the most energy after that period.
 pub struct Corridor(Vec<Vec<[f64; 2]>>);
 
@@ -18,18 +21,29 @@ impl Corridor {
     /// a request. It may be empty.
     pub fn of_likely(day: &Day, known: &[Vec<Complex>]) -> Self {
         // Each period's request, and the share of the stores' moves that way which it takes.
-        let served = |(period, known): (usize, &Vec<Complex>)| {
-            let plan = day.period_on_forecast(period).plan;
-            let moved = |device: usize| known[device].re - plan[device].re;
-            let asked: f64 = (0..plan.len()).map(moved).sum();
-            let with = day
-                .stores
-                .iter()
-                .map(|it| (moved(it.device) * asked.signum()).max(0.0));
-            (asked.signum(), (asked.abs() / with.sum::<f64>()).min(1.0))
-        };
-        let all = known.iter().enumerate().filter(|_| !day.stores.is_empty());
-        let served = Vec::from_iter(all.map(served));
+        let known = if day.stores.is_empty() { &[] } else { known };
+        // The moves up and down, of the stores and of the other devices.
+        let (mut moves, mut others) = (vec![[0.0; 2]; known.len()], vec![0.0; known.len()]);
+        for stores in day.stores.chunks(TOGETHER) {
+            for (period, (known, [up, down])) in known.iter().zip(&mut moves).enumerate() {
+                for moved in stores
+                    .iter()
+                    .map(|it| known[it.device].re - it.plan[period])
+                {
+                    (*up, *down) = (*up + moved.max(0.0), *down - moved.min(0.0));
+                }
+            }
+        }
+        for device in (0..day.devices.len()).filter(|&it| day.devices[it].store.is_none()) {
+            for (period, (known, sum)) in known.iter().zip(&mut others).enumerate() {
+                *sum += known[device].re - day.planned_power(period, device);
+            }
+        }
+        let served = Vec::from_iter(moves.into_iter().zip(others).map(|([up, down], others)| {
+            let asked: f64 = up - down + others;
+            let with = if asked.is_sign_positive() { up } else { down };
+            (asked.signum(), (asked.abs() / with).min(1.0))
+        }));
         Self::new(day, day.periods, |period, store| {
             let plan = store.plan[period];
             served.get(period).map_or(plan, |&(way, share)| {
@@ -39,17 +53,20 @@ impl Corridor {
     }
 
     fn new(day: &Day, periods: usize, output: impl Fn(usize, &Store) -> f64) -> Self {
-        let mut all = vec![vec![[0.0; 2]; day.stores.len()]; periods];
-        for (index, store) in day.stores.iter().enumerate() {
-            let mut needed = [f64::NEG_INFINITY, f64::INFINITY];
+        let mut all = Vec::from_iter((0..periods).map(|_| Vec::with_capacity(day.stores.len())));
+        for stores in day.stores.chunks(TOGETHER) {
+            let mut needs = [[f64::NEG_INFINITY, f64::INFINITY]; TOGETHER];
             for (period, bounds) in all.iter_mut().enumerate().rev() {
-                let (least, most) = (store.energy_min[period], store.energy_max[period]);
-                bounds[index] = [
-                    needed[0].max(least).min(most),
-                    needed[1].min(most).max(least),
-                ];
-                let drain = store.drain(output(period, store));
-                needed = [bounds[index][0] + drain, bounds[index][1] + drain];
+                bounds.extend(stores.iter().zip(&mut needs).map(|(store, needed)| {
+                    let (least, most) = (store.energy_min[period], store.energy_max[period]);
+                    // Unlike `max` and `min`, these take one instruction each.
+                    let above = |it: f64| if it > least { it } else { least };
+                    let below = |it: f64| if it < most { it } else { most };
+                    let own = [below(above(needed[0])), above(below(needed[1]))];
+                    let drain = store.drain(output(period, store));
+                    *needed = own.map(|it| it + drain);
+                    own
+                }));
             }
         }
         Self(all)

@@ -57,6 +57,15 @@ impl Columns {
         self.0.keys().next().map(String::as_str)
     }
 
+    /// The names of those that aren't the same in `parts`.
+    pub fn differences(mut self, parts: [Self; 2]) -> Vec<String> {
+        let others = parts.into_iter().flat_map(|it| it.0);
+        let changed = others.filter(|(name, bytes)| self.0.remove(name).as_ref() != Some(bytes));
+        let mut names = Vec::from_iter(changed.map(|it| it.0));
+        names.extend(self.0.into_keys());
+        names
+    }
+
     pub fn pack(&self) -> StoredPart {
         StoredPart(postcard::to_stdvec(&self.0).expect("a vector accepts any bytes"))
     }

@@ -142,6 +142,10 @@ impl Day {
     }
 
     pub fn stored_parts(&self) -> [StoredPart; 2] {
+        self.columns().map(|it| it.pack())
+    }
+
+    fn columns(&self) -> [Columns; 2] {
         // Every field is named, so that a new one can't be forgotten.
         let Self {
             area,
@@ -224,11 +228,27 @@ impl Day {
             &Vec::from_iter(stores.iter().map(|it| it.limits)),
         );
         Table::put(&mut cycle, "forecast_error", &[*forecast_error]);
-        [wiring.pack(), cycle.pack()]
+        [wiring, cycle]
     }
 }
 
 impl StoredDay {
+    /// `None` if `day` differs in more than what its stores hold and may hold. Otherwise, whether it
+    /// differs in that. This takes far less than to read the day.
+    pub fn differs_in_energy(&self, day: &Day) -> Option<bool> {
+        let is_of_energy = |name: &str| {
+            matches!(
+                name,
+                "store.energy" | "store.least" | "store.least_at_end" | "store.most"
+            )
+        };
+        let names = Columns::unpack(&self.0)?.differences(day.columns());
+        names
+            .iter()
+            .all(|it| is_of_energy(it))
+            .then_some(!names.is_empty())
+    }
+
     pub fn day(&self) -> Result<Day> {
         let damaged = || Error::new(NAME, "", "it is damaged");
         let mut columns = Columns::unpack(&self.0).ok_or_else(damaged)?;

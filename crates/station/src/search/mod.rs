@@ -41,8 +41,8 @@ pub struct Decision {
     pub shortfall: Option<Alarm>,
     /// Whether later periods have yet to be tried.
     pub is_partial: bool,
-    /// Every period's outputs, if the later ones are safe but have yet to be made cheap.
-    pub rough: Option<Arc<[Vec<Complex>]>>,
+    /// Whether its later periods are safe, but have yet to be made cheap.
+    pub is_rough: bool,
 }
 
 /// What a search found: the first period's outputs, any later ones, and why they end.
@@ -81,7 +81,7 @@ impl Decision {
             output: Output::hold(orders.cycle, orders.start).into(),
             shortfall,
             is_partial: false,
-            rough: None,
+            is_rough: false,
         }
     }
 
@@ -115,7 +115,7 @@ impl Decision {
 
     /// Whether a search for its own input would leave its later periods as they are.
     pub fn is_final(&self) -> bool {
-        !self.is_partial && self.rough.is_none()
+        !self.is_partial && !self.is_rough
     }
 
     pub fn answers(&self, case: &Case) -> bool {
@@ -130,18 +130,12 @@ impl Decision {
     }
 }
 
-/// The first period of what a proof carried, apart from the others.
-fn split(mut carried: Carried) -> (Option<Dispatch>, Found) {
-    let first = (!carried.outputs.is_empty()).then(|| Dispatch {
-        middle: carried.outputs.remove(0),
-        ends: carried.ends,
-    });
-    let found = Found {
-        first: None,
-        later: carried.outputs,
-        failure: carried.failure,
-    };
-    (first, found)
+/// The first period of what a proof carried.
+fn blend_of(carried: &Carried) -> Option<Dispatch> {
+    Some(Dispatch {
+        middle: carried.outputs.first()?.clone(),
+        ends: carried.ends.clone(),
+    })
 }
 
 /// A limit that the devices break if they are told nothing, and the forecast comes true.
@@ -167,8 +161,8 @@ pub struct Search {
     pub must_stay: bool,
     /// What an earlier process left, which counts as standing if nothing else does.
     pub inherited: Option<Arc<PeriodRows>>,
-    /// The [rough](Decision::rough) outputs for this same input, which start with the standing ones.
-    pub rough: Option<Arc<[Vec<Complex>]>>,
+    /// The [rough](Decision::is_rough) outputs for this same input, which start with the standing ones.
+    pub rough: Option<Arc<Output>>,
     /// A search for the whole day ends once nothing holds this.
     pub wanted: Weak<()>,
 }
@@ -233,7 +227,12 @@ impl Search {
             self.rough.as_ref().filter(|_| self.is_whole)?,
             self.standing.clone()?,
         );
-        let later = cheap.after(day, &first, rough);
+        let later = rough.outputs[1..].iter().map(|row| {
+            let own = row.iter().take(day.devices.len());
+            own.map(|it| it / day.network.base_mva).collect()
+        });
+        let rough = Vec::from_iter([first.dispatch.middle.clone()].into_iter().chain(later));
+        let later = cheap.after(day, &first, &rough);
         Some(Found {
             first: Some(first),
             later: later.unwrap_or_else(|| rough[1..].to_vec()),
@@ -249,7 +248,13 @@ impl Search {
             .evidence
             .as_ref()
             .map(|evidence| match self.is_whole {
-                true => dispatcher::verify_at_leisure(day, evidence, &schedule.setpoints, pause),
+                true => dispatcher::verify_at_leisure(
+                    day,
+                    evidence,
+                    &schedule.setpoints,
+                    &self.rest.memory,
+                    pause,
+                ),
                 false => dispatcher::verify_first(day, evidence, &schedule.setpoints),
             });
         if pause().is_break() {
@@ -274,8 +279,12 @@ impl Search {
 
     fn first_period(&self, day: &Day, cheap: Cheap, carried: Carried) -> Found {
         let exchange = [0, 1].map(|it| cheap.schedule.setpoints[0][it]);
-        let known = carried.outputs.clone();
-        let (blend, mut found) = split(carried);
+        let (blend, known) = (blend_of(&carried), carried.outputs);
+        let mut found = Found {
+            first: None,
+            later: known.iter().skip(1).cloned().collect(),
+            failure: carried.failure,
+        };
         let again = || self.standing.as_ref()?.again(day, exchange);
         // The next summary rests on where these leave the stores, so they stay for as long as they are right.
         if let Some(blend) = &blend

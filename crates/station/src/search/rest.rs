@@ -19,6 +19,7 @@ pub struct Rest {
     pub standing: Arc<Gains>,
     /// By store: the gaps since that period began, and since the store was read.
     pub unseen: BTreeMap<String, Unseen>,
+    pub memory: Arc<dispatcher::Memory>,
 }
 
 impl Rest {

@@ -1,6 +1,5 @@
 //! Checking a schedule against the input as it is now.
 
-use std::slice;
 use std::sync::Weak;
 
 use agent::Rejection;
@@ -11,7 +10,7 @@ use ledger::Verdict;
 
 use super::cheap::{Cheap, Later};
 use super::first::{First, Grade, Unheld, pinned};
-use super::{Decision, Found, RESTATED, Rest, SAFEST_STAND, Search, breach_on_plan, split};
+use super::{Decision, Found, RESTATED, Rest, SAFEST_STAND, Search, blend_of, breach_on_plan};
 use crate::record::{Duty, Orders, gain};
 
 /// Orders, with the outputs that their verification found, unless those need another search.
@@ -118,10 +117,10 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
     let (first, later) = match evidence {
         None => (First::hold(&day, exchange, None), Vec::new()),
         Some(evidence) => {
-            let carried = dispatcher::verify_while(&day, evidence, setpoints);
-            let (known, cheap) = (carried.outputs.clone(), Cheap::for_result(&day, schedule));
-            let (blend, found) = split(carried);
-            match (blend, found.failure) {
+            let carried = dispatcher::verify_again(&day, evidence, setpoints, &rest.memory);
+            let (blend, cheap) = (blend_of(&carried), Cheap::for_result(&day, schedule));
+            let known = carried.outputs;
+            match (blend, carried.failure) {
                 (_, None) if let Some((first, later)) = cheapest(rest, &day, cheap, &known) => {
                     (Ok(first), later)
                 }
@@ -141,7 +140,7 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
                         .as_ref()
                         .ok()
                         .and_then(|it| cheap.after(&day, it, &known));
-                    (first, later.unwrap_or(found.later))
+                    (first, later.unwrap_or_else(|| known[1..].to_vec()))
                 }
                 (_, Some(failure)) if evidence.is_intact() => {
                     let rejection = failed(&failure);
@@ -186,13 +185,8 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
             )
         }
     };
-    let rough = (found.first.as_ref()).filter(|_| is_rough && rejection.is_none());
     let decision = Decision {
-        rough: rough.map(|it| {
-            [slice::from_ref(&it.dispatch.middle), &found.later]
-                .concat()
-                .into()
-        }),
+        is_rough: is_rough && rejection.is_none(),
         ..Decision::new(&orders, case.clone(), found)
     };
     (Some((orders, Some(decision))), rejection)

@@ -205,7 +205,7 @@ impl Execution {
                 .filter(|it| it.output.outputs.len() > 1)
         {
             (decision.output, decision.is_partial) = (decision.output.first_alone().into(), true);
-            decision.rough = None;
+            decision.is_rough = false;
         }
     }
 
@@ -306,8 +306,11 @@ impl Execution {
                 .cloned(),
             must_stay: (is_echo || self.inherited.is_some()) && rest.passed.is_some(),
             inherited: self.inherited.clone(),
-            rough: (self.decision.as_ref().filter(|it| it.answers(case)))
-                .and_then(|it| it.rough.clone()),
+            rough: (self
+                .decision
+                .as_ref()
+                .filter(|it| it.is_rough && it.answers(case)))
+            .map(|it| it.output.clone()),
             wanted: Arc::downgrade(&wanted),
             rest,
         })

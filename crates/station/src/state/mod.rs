@@ -117,6 +117,8 @@ pub struct State {
     booking: booking::Booking,
     readings: stores::Readings,
     steering: steering::Steering,
+    /// Verifications and searches share it. No decision here reads it.
+    memory: Arc<dispatcher::Memory>,
     contradiction: contradiction::Contradiction,
     /// The verification that failed last, until its result is acknowledged.
     failed: Option<Checked>,
@@ -176,6 +178,7 @@ impl State {
             booking: booking::Booking::new(now.steady, are_files_known, is_followed),
             readings: stores::Readings::of(&start.record),
             steering: steering::Steering::new(&start.record, told, start.withdrawal, now.steady),
+            memory: Arc::default(),
             contradiction: Default::default(),
             failed: None,
             output_writer: output_writer::OutputWriter::default(),

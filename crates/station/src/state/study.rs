@@ -69,6 +69,7 @@ impl State {
         Rest {
             unseen: self.unseen_in_period(&case),
             passed: Some(passed).filter(|it| is_live && 0.0 < *it && *it < 1.0),
+            memory: self.memory.clone(),
             standing: self.record.account.last_gains(case.day.start),
             case,
         }

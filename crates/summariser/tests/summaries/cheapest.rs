@@ -209,12 +209,10 @@ fn a_search_ends_at_the_first_pause_that_says_so() {
         0 => ControlFlow::Continue(()),
         _ => ControlFlow::Break(()),
     };
-    assert_eq!(
-        dispatcher::verify_at_leisure(&day, &evidence, &setpoints, pause)
-            .outputs
-            .len(),
-        8
-    );
+    let memory = Default::default();
+    let carried = dispatcher::verify_at_leisure(&day, &evidence, &setpoints, &memory, pause);
+    assert!(carried.failure.unwrap().limit.contains("abandoned"));
+    assert!(carried.outputs.is_empty());
     pauses.set(0);
     let request = Request {
         pause,

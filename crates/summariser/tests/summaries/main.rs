@@ -1,5 +1,6 @@
 //! Whole summaries, judged from outside by a power flow that shares nothing with the checker.
 
+mod again;
 mod cheapest;
 mod checking;
 mod classes;

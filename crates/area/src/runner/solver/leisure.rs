@@ -10,6 +10,12 @@ use station::Urgency;
 use super::Solver;
 use super::pace::STRETCH;
 
+/// A machine's cores are also free while a gate is solved, and as the last areas of a rush end theirs. Work that
+/// starts then slows those, and the next schedule makes it useless. So it waits for a lull of this length.
+const LULL: Duration = Duration::from_secs(2);
+/// A machine that is never without a rush gives it the gaps after all.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
 impl Solver {
     /// Does `work` that pauses often, on a thread of a summary's priority. It blocks, and gives `None` once that
     /// is no longer wanted.
@@ -20,14 +26,16 @@ impl Solver {
     ) -> Option<T> {
         let run = || {
             let claim = RefCell::new(self.board.claim(Duration::ZERO));
-            let resumed = Cell::new(None::<Instant>);
+            let (began, resumed) = (Instant::now(), Cell::new(None::<Instant>));
             let pause = || {
                 while is_wanted() {
                     if resumed.get().is_some_and(|it| it.elapsed() < STRETCH) {
                         return ControlFlow::Continue(());
                     }
                     let mut claim = claim.borrow_mut();
-                    if claim.renew(Urgency::Outlook) {
+                    if began.elapsed() < LONGEST_WAIT && self.board.was_crowded_within(LULL) {
+                        claim.withdraw();
+                    } else if claim.renew(Urgency::Outlook) {
                         resumed.set(Some(Instant::now()));
                         return ControlFlow::Continue(());
                     }

@@ -267,3 +267,27 @@ async fn a_search_for_later_periods_leaves_right_first_outputs_and_so_the_next_s
     assert_eq!(plant.study().digest, before);
     assert_eq!(plant.rig.told("devices.csv", "a").len(), 4);
 }
+
+#[test]
+fn work_at_leisure_stays_out_of_the_gaps_in_a_rush() {
+    let rig = Rig::new();
+    let mut solver = Solver::new(&rig.station.config, true);
+    solver.board = Board::in_folder(&rig.folder, 1).patient();
+    let run = || {
+        let looks = AtomicUsize::new(0);
+        let mut has_begun = false;
+        solver.at_leisure(&|| looks.fetch_add(1, Relaxed) < 1, |_| has_begun = true);
+        has_begun
+    };
+    assert!(run());
+    let mut first = solver.board.claim(Duration::from_secs(1));
+    assert!(first.renew(Urgency::FirstSummary));
+    assert!(
+        !solver
+            .board
+            .claim(Duration::ZERO)
+            .renew(Urgency::FirstSummary)
+    );
+    drop(first);
+    assert!(!run());
+}
