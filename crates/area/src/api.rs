@@ -14,6 +14,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use protocol::Client;
 use station::outputs::HEADER;
 use station::{Config, Status};
 use tokio::net::TcpListener;
@@ -23,7 +24,11 @@ use tokio_stream::{Stream, StreamExt};
 use crate::runner::StationRunner;
 
 /// Starts the listeners that the config asks for.
-pub async fn start(config: &Config, station: &Arc<StationRunner>) -> anyhow::Result<()> {
+pub async fn start(
+    config: &Config,
+    client: &Client,
+    station: &Arc<StationRunner>,
+) -> anyhow::Result<()> {
     if let Some(address) = config.listen {
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("can't listen on {address}"))?;
@@ -39,7 +44,7 @@ pub async fn start(config: &Config, station: &Arc<StationRunner>) -> anyhow::Res
         tokio::spawn(async move { documents::api::serve(listener, &token, inlet, routes).await });
     }
     if let Some(address) = config.metrics {
-        serve_metrics(address, station.clone()).await?;
+        serve_metrics(address, client, station.clone()).await?;
     }
     Ok(())
 }
@@ -139,8 +144,13 @@ const GAUGES: [(&str, &str, Measure); 5] = [
     ),
 ];
 
-async fn serve_metrics(address: SocketAddr, station: Arc<StationRunner>) -> anyhow::Result<()> {
+async fn serve_metrics(
+    address: SocketAddr,
+    client: &Client,
+    station: Arc<StationRunner>,
+) -> anyhow::Result<()> {
     let mut registry = Registry::with_prefix("flexgate_area");
+    client.register_metrics(&mut registry);
     let gauges = GAUGES.map(|(name, help, measure)| {
         let gauge = Gauge::<f64, AtomicU64>::default();
         registry.register(name, help, gauge.clone());

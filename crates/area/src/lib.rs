@@ -141,7 +141,7 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
         }
     };
     let work = async {
-        api::start(config, &station).await?;
+        api::start(config, client, &station).await?;
         tokio::select! {
             Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
             never = station.run(jobs, client) => match never {},

@@ -122,7 +122,9 @@ pub fn alarms(survey: &Survey, failure: Option<&Error>) -> Vec<String> {
     for (address, answer) in &survey.0 {
         let fault = match answer {
             Ok(health) if survey.excludes(health.id) => "is not a member",
-            Ok(health) if !health.serving => "is catching up, or has no leader",
+            Ok(health) if !health.serving => {
+                "is catching up, or has no leader, or is far slower than the others"
+            }
             Ok(health) if !votes(health) => "doesn't vote until `admin add-replica` succeeds",
             Err(_) if is_no_members(survey, address) => continue,
             Err(error) if !is_turned_away(error) => "is not answering",

@@ -32,7 +32,7 @@ pub use memo::Memo;
 pub use release::{RELEASE, Release};
 pub use revoked::Revoked;
 pub use room::Room;
-pub use transport::{Admission, Answer, Flow, Handler, Held, RoomFor, Transport};
+pub use transport::{Admission, Answer, Flow, Handler, Held, RoomFor, Transport, TurnFor};
 
 #[allow(clippy::large_enum_variant)]
 mod pb {

@@ -19,6 +19,9 @@ pub type Held = Box<dyn Send + Sync>;
 /// Takes the memory for a request of so many bytes, or turns it away.
 pub type RoomFor = Box<dyn FnOnce(usize) -> Result<Held, Error> + Send>;
 
+/// Waits for the turn of a request of so many bytes.
+pub type TurnFor = Box<dyn FnOnce(usize) -> BoxFuture<'static, Held> + Send>;
+
 /// Makes one attempt at a call. It may hang; dropping the future abandons the attempt.
 pub trait Transport: Send + Sync + 'static {
     /// Fails with [`Error::Unavailable`] only if the request can't have arrived, and otherwise
@@ -70,6 +73,10 @@ pub struct Flow {
     pub delivered: u64,
     /// Whether more are waiting to cross.
     pub is_sending: bool,
+    /// About how many.
+    pub backlog: u64,
+    /// Whether some have gone unacknowledged for so long that they were sent again, so far in vain.
+    pub is_resending: bool,
 }
 
 impl Flow {
@@ -136,9 +143,11 @@ pub struct Admission {
     pub max_bytes: usize,
     /// Held until the reply has been sent.
     pub permit: Option<OwnedSemaphorePermit>,
-    /// The body is left with its sender until this is ready. The turn is held while it arrives.
-    pub turn: Option<BoxFuture<'static, Option<OwnedSemaphorePermit>>>,
-    /// Asked once the request has stated its length. The room is held until it is answered.
+    /// The body is left with its sender until this is ready.
+    pub wait: Option<BoxFuture<'static, ()>>,
+    /// The same, once the request has stated its length. The turn is held while the rest arrives.
+    pub turn: Option<TurnFor>,
+    /// Asked after that. The room is held until the request is answered.
     pub room: Option<RoomFor>,
 }
 
@@ -147,6 +156,7 @@ impl Admission {
         Self {
             max_bytes,
             permit: None,
+            wait: None,
             turn: None,
             room: None,
         }

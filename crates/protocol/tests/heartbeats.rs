@@ -93,6 +93,7 @@ impl Transport for Replicas {
             received: 0,
             delivered: 32 * self.began.elapsed().as_millis() as u64,
             is_sending: true,
+            ..Flow::default()
         })
     }
 }

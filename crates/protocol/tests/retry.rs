@@ -93,6 +93,7 @@ impl Transport for Script {
             received: 0,
             delivered: 32 * (ms / 2000 * 1000 + (ms % 2000).min(1000)),
             is_sending: true,
+            ..Flow::default()
         })
     }
 }

@@ -104,9 +104,9 @@ struct Turnstile(Arc<Semaphore>);
 
 impl Handler for Turnstile {
     fn admit(&self, _: &Caller, _: &str) -> Result<Admission, Error> {
-        let turn = self.0.clone().acquire_owned().map(Result::ok);
+        let turn = self.0.clone().acquire_owned();
         Ok(Admission {
-            turn: Some(turn.boxed()),
+            turn: Some(Box::new(|_| turn.map(|it| Box::new(it) as _).boxed())),
             ..Admission::up_to(usize::MAX)
         })
     }

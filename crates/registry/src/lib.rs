@@ -20,6 +20,7 @@ mod holders;
 mod horizon;
 mod landmark;
 mod leader;
+mod limping;
 mod membership;
 mod memory;
 mod payloads;

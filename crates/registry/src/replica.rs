@@ -25,6 +25,7 @@ use crate::holders::Holders;
 use crate::horizon::Keeper;
 use crate::landmark::Landmark;
 use crate::leader::Leader;
+use crate::limping::Limping;
 use crate::membership::Members;
 use crate::memory::MachineMemory;
 use crate::payloads::{self, Fetcher, Missing, Purpose, Repair, Spreader, Stocktake, Stored};
@@ -77,6 +78,7 @@ pub struct Parts {
     pub(crate) clock: Arc<Clock>,
     pub(crate) node: Arc<Node>,
     pub(crate) leader: Arc<Leader>,
+    pub(crate) limping: Arc<Limping>,
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) spreader: Arc<Spreader>,
     pub(crate) repair: Arc<Repair>,
@@ -145,6 +147,7 @@ impl Replica {
         );
         let node = Arc::new(Node::new(id, log.clone(), machine.clone(), peers.clone()));
         let leader = Arc::new(Leader::new(node.clone(), peers.clone(), clock.clone()));
+        let limping = Arc::new(Limping::new(node.clone(), peers.clone()));
         let stores = world.retention.iter().flat_map(|it| it.stores.clone());
         let vault = Vault::new(Stores::new(stores.collect()), machine.clone());
         let fetcher = Arc::new(Fetcher::new(id, store.clone(), vault, peers.clone(), log));
@@ -193,7 +196,8 @@ impl Replica {
             containment: Containment::new(fetcher.clone()),
             receipts: Receipts::default(),
             members: Members::new(&node, &peers, &leader, &repair, &landmark, &recovery),
-            vitals: Vitals::new(&node, &peers, &store, &repair, &landmark, &keeper),
+            vitals: Vitals::new(&node, &peers, &store, &repair, &landmark, &keeper, &limping),
+            limping,
             keeper,
             id,
             revoked,
@@ -251,6 +255,8 @@ impl Replica {
         let raft = self.node.join(seed, tuning).await?;
         let (leader, own) = (self.leader.clone(), raft.clone());
         workers.spawn(async move { leader.run(&own).await });
+        let limping = self.limping.clone();
+        workers.spawn(async move { limping.run().await });
         let landmark = self.landmark.clone();
         workers.spawn(async move { landmark.keep_up().await });
         let (machine, disk) = (self.node.machine.clone(), self.fetcher.store.disk.clone());
@@ -358,8 +364,27 @@ impl Replica {
         purpose: Purpose,
         cycle: Option<&Cycle>,
     ) -> Result<Stored, Unavailable> {
+        self.store(bytes, (purpose, None), cycle).await
+    }
+
+    /// The same for a summary, which waits for its operator's turn.
+    pub(crate) async fn store_summary(
+        &self,
+        bytes: Bytes,
+        operator: &str,
+        cycle: &Cycle,
+    ) -> Result<Stored, Unavailable> {
+        (self.store(bytes, (Purpose::Summary, Some(operator)), Some(cycle))).await
+    }
+
+    async fn store(
+        &self,
+        bytes: Bytes,
+        kind: (Purpose, Option<&str>),
+        cycle: Option<&Cycle>,
+    ) -> Result<Stored, Unavailable> {
         let membership = self.node.membership()?;
-        let stored = (self.spreader).spread(membership.get_joint_config(), bytes, purpose, cycle);
+        let stored = (self.spreader).spread(membership.get_joint_config(), bytes, kind, cycle);
         stored.await.map_err(Unavailable::because)
     }
 

@@ -13,6 +13,7 @@ use crate::consensus::{Append, Ask, Beat, HandOver, Install, Probe, Sound, State
 use crate::holders::Unheard;
 use crate::horizon::Witness;
 use crate::leader::Task;
+use crate::limping::Echo;
 use crate::membership::StoredMembers;
 use crate::payloads::{Fetch, IsWhole, Upload};
 use crate::peers::{Call, PREFIX};
@@ -116,6 +117,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
         call: Append => own.node.append(call.0).await?,
         call: Beat => own.node.append(call.0).await?,
         _call: Probe => own.node.outlook(),
+        call: Echo => own.limping.answer(call),
         call: Sound => own.node.sound(call).await?,
         call: Ask => own.node.vote(call).await?,
         call: HandOver => own.node.take_over(call).await?,

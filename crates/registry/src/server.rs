@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::backup::{is_backup, note_stores};
 use crate::clock::Clock;
+use crate::peers::Lane;
 use crate::{Config, Front, History, Lanes, Replica, Surroundings};
 
 /// How long a connection to another replica may be silent before it is dialled again.
@@ -44,16 +45,19 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let retention = retention.transpose().context("history")?;
     let revoked = Revoked::default();
     let clock = Arc::new(OnceLock::<Arc<Clock>>::new());
-    let lane = |silence, date: fn(&Clock) -> Option<Timestamp>| {
+    let lanes = Lanes::new(|lane| {
+        let silence = match lane {
+            Lane::Control | Lane::Dating => CONTROL_SILENCE,
+            _ => BULK_SILENCE,
+        };
+        let date: fn(&Clock) -> Option<Timestamp> = match lane {
+            Lane::Dating => |it| it.last_logged.get().copied(),
+            _ => Clock::confirmed,
+        };
         let (trunk, clock) = (Trunk::new(&config.identity, silence)?, clock.clone());
         let trunk = trunk.dating_by(move || date(clock.get()?));
-        anyhow::Ok(trunk.refusing(revoked.clone()))
-    };
-    let lanes = Lanes {
-        control: Arc::new(lane(CONTROL_SILENCE, Clock::confirmed)?),
-        bulk: Arc::new(lane(BULK_SILENCE, Clock::confirmed)?),
-        dating: Arc::new(lane(CONTROL_SILENCE, |it| it.last_logged.get().copied())?),
-    };
+        anyhow::Ok(Arc::new(trunk.refusing(revoked.clone())) as _)
+    })?;
     let disk = Arc::new(RealDisk::open(&config.state)?);
     let in_use = || format!("another replica is using {}", config.state.display());
     let _lock = disk.lock().with_context(in_use)?;
@@ -88,6 +92,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     .await?;
     replica.clock.keys.get_or_init(|| config.identity.clone());
     clock.get_or_init(|| replica.clock.clone());
+    (replica.limping.processor_time).get_or_init(|| processor_time);
     let clients = crate::api::Service::new(replica.clone()).renewing_with(config.identity.clone());
     if let Some(address) = config.metrics {
         let given_up = config.payloads_given_up.unwrap_or(0);
@@ -108,6 +113,11 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         Err(error) = protocol::serve(listener, &config.identity, front) => Err(error),
         () = stop => Ok(()),
     }
+}
+
+fn processor_time() -> Duration {
+    let used = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    used.try_into().unwrap_or_default()
 }
 
 fn listen(config: &Config) -> std::io::Result<tokio::net::TcpListener> {

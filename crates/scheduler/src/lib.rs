@@ -10,6 +10,7 @@ mod congestion;
 mod cores;
 mod deliveries;
 mod earlier;
+mod fetching;
 mod gate;
 mod heartbeat;
 mod inputs;
@@ -32,7 +33,7 @@ mod unheeded;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use protocol::{Client, Connection};
+use protocol::Client;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -76,10 +77,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let (deliveries, alarms) = (Arc::new(opening.await?), Alarms::default());
     let name = config.registry.identity.holder()?.identity.name;
     // Summaries have connections of their own, or on a thin link the gate's calls would queue behind them.
-    let fetcher = Client::for_a_command(&Connection {
-        history: None,
-        ..config.registry.clone()
-    })?;
+    let fetcher = client.beside(&config.registry)?;
     let metrics = Metrics::default();
     let mut tasks = JoinSet::new();
     serve_locally(
@@ -106,7 +104,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         metrics: metrics.clone(),
         alarms: alarms.clone(),
     };
-    tasks.spawn(sets::keep_in_touch(fetcher.clone()));
+    tasks.spawn(fetching::keep_in_touch(fetcher.clone()));
     let beating = heartbeat.run(client.clone(), deliveries.clone());
     tasks.spawn(async move { _ = beating.await });
     let solver = Arc::new(Solver::new(

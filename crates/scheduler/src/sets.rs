@@ -6,21 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, ready};
-use futures::{StreamExt, TryStreamExt, stream};
 use ledger::check_setpoints;
 use optimiser::{AreaSet, Shape, TEAM, grouped};
-use protocol::calls::{HEARTBEAT, MAX_FETCH, Ping};
 use protocol::{Client, Error};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use summary::{Digest, Part, Summary};
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
+use crate::fetching::Fetcher;
 use crate::solver::digest;
 
-const FETCHES_AT_ONCE: usize = 24;
 /// Loads queue for the stock, so each is stopped as it gets there.
 const STOP_EVERY: Duration = Duration::from_millis(10);
 const TOO_LATE: &str = "it could not be fetched in time";
@@ -39,7 +36,7 @@ pub enum Effort {
 
 #[derive(Clone)]
 pub struct Cache {
-    client: Client,
+    fetcher: Arc<Fetcher>,
     /// Held through a whole load, so that no summary is prepared twice.
     stock: Arc<Mutex<Stock>>,
     pool: Arc<ThreadPool>,
@@ -60,7 +57,7 @@ struct Stock {
 impl Cache {
     pub fn new(client: Client, threads: usize) -> anyhow::Result<Self> {
         Ok(Self {
-            client,
+            fetcher: Fetcher::new(client).into(),
             stock: Arc::default(),
             enough: Arc::default(),
             pool: Arc::new(ThreadPoolBuilder::new().num_threads(threads).build()?),
@@ -109,13 +106,8 @@ impl Cache {
     ) -> anyhow::Result<Sets> {
         let mut stock = self.stock.clone().lock_owned().await;
         let missing = stock.keep_only(digests.into_iter().collect());
-        let batches: Vec<_> = missing.chunks(MAX_FETCH).map(|it| self.fetch(it)).collect();
         let (arrivals, mut arrived) = mpsc::unbounded_channel();
-        let found = stream::iter(batches).buffer_unordered(FETCHES_AT_ONCE);
-        let fetch = found.try_for_each(move |batch| {
-            _ = arrivals.send(batch);
-            ready(Ok(()))
-        });
+        let fetch = (self.fetcher).fetch(&missing, move |batch| _ = arrivals.send(batch));
         let fetch = async {
             tokio::select! {
                 biased;
@@ -154,35 +146,13 @@ impl Cache {
             let Some(digest) = digest(part.basis) else {
                 continue;
             };
-            let payload = self.client.fetch(&[digest]).await?.remove(0);
+            let payload = self.fetcher.client.fetch(&[digest]).await?.remove(0);
             if let Err(refusal) = check_setpoints(part, &payload) {
                 let mut stock = self.stock.lock().await;
                 stock.prepared.insert(digest, Err(refusal.detail));
             }
         }
         Ok(())
-    }
-
-    async fn fetch(&self, batch: &[Digest]) -> Result<Vec<(Digest, Result<Bytes, String>)>, Error> {
-        let payloads: Vec<_> = match self.client.fetch(batch).await {
-            Err(Error::NotFound(_)) => {
-                // One lost payload must not take the others with it.
-                let each = batch.chunks(1).map(|digest| self.client.fetch(digest));
-                let each = join_all(each).await.into_iter();
-                each.map(|it| it.map(|mut one| one.remove(0)).map_err(|it| it.to_string()))
-                    .collect()
-            }
-            fetched => fetched?.into_iter().map(Ok).collect(),
-        };
-        Ok(batch.iter().copied().zip(payloads).collect())
-    }
-}
-
-/// A client learns of new members and dead replicas only by its calls, and this one's are a cycle apart.
-pub async fn keep_in_touch(fetcher: Client) {
-    loop {
-        _ = fetcher.call(Ping {}).await;
-        sleep(HEARTBEAT).await;
     }
 }
 
@@ -238,7 +208,7 @@ mod tests {
     use std::future::pending;
 
     use futures::FutureExt;
-    use futures::future::BoxFuture;
+    use futures::future::{BoxFuture, ready};
     use protocol::Transport;
     use protocol::calls::{Fetch, Message, Payloads};
 

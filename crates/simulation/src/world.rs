@@ -615,11 +615,7 @@ impl World {
             disk: disk.clone(),
             keys: keys.as_ref().unwrap_or(disk).clone(),
             memory: Some(self.machines[name].memory.clone()),
-            lanes: Lanes {
-                control: socket.clone(),
-                bulk: socket.clone(),
-                dating: socket,
-            },
+            lanes: Lanes::shared(socket),
             clock: Box::new(move || {
                 let skew = *skew.lock().expect("a simulated task panicked");
                 Timestamp::UNIX_EPOCH + network.lock().now + skew

@@ -189,11 +189,7 @@ impl Rig {
             addresses: [(1, ADDRESS.into())].into(),
             disk: Arc::new(SimulatedDisk::new(1)),
             keys: Arc::new(SimulatedDisk::new(2)),
-            lanes: Lanes {
-                control: line.clone(),
-                bulk: line.clone(),
-                dating: line,
-            },
+            lanes: Lanes::shared(line),
             clock: Box::new(move || Timestamp::now() - lag),
             revoked: Default::default(),
             boot: 1,

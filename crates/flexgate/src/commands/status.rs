@@ -181,7 +181,9 @@ fn describe(health: &Health) -> String {
     let role = match (health.serving, health.leader == Some(health.id)) {
         (true, true) => "leads",
         (true, false) => "follows",
-        (false, _) => "is not serving: it is recovering, or has no leader",
+        (false, _) => {
+            "is not serving: it is recovering, or has no leader, or is far slower than the others"
+        }
     };
     let mut line = format!(
         "replica {} {role}, at entry {}",

@@ -1,9 +1,13 @@
-//! Leaves a replica that answers pings, but is slow to send.
+//! Leaves a replica that answers pings, but whose link is slow to carry a transfer.
 //!
-//! A client can't tell its own narrow link from the replica's by watching one transfer. So it asks
-//! another replica for the same bytes. If its own link is the narrow one, the two connections share it
+//! A client can't tell its own narrow link from the replica's by watching one transfer. So it tries
+//! another replica meanwhile. If its own link is the narrow one, the two connections share it
 //! about evenly, and it stays.
+//!
+//! A read is hedged with the same read. A write is hedged with pings that carry ballast, and is moved
+//! if those are clearly quicker. So no second replica stores or checks it on a mere guess.
 
+use std::future::pending;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -12,28 +16,45 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::Transport;
+use crate::calls::{Call, Message, Ping};
+use crate::{Health, Transport};
 
-/// How long a read waits before it is hedged. The pause after each hedge doubles from this.
+/// How long a transfer runs before it is hedged. The pause after each hedge doubles from this.
 const SLOW: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 /// After so long with no hedge, the pauses start short again.
 const CALM: Duration = Duration::from_mins(1);
-/// A hedge is dropped once it has been no quicker for this long, since it may share a narrow link.
+/// A hedged read is dropped once it has been no quicker for this long, since it may share a narrow link.
 const TRIAL: Duration = Duration::from_secs(2);
 /// More than a handshake and pings come to in that time.
 const CHATTER_BYTES: u64 = 8000;
-/// How many times more the other replica must have sent in the same time.
+/// How many times more the other replica must have carried in the same time.
 const CLEARLY_QUICKER: u64 = 3;
+/// A write that will have crossed in this many more times [`SLOW`] is left alone.
+const NEARLY_THERE: u64 = 2;
+/// The most that fits in a small request.
+const MOST_BALLAST_BYTES: u64 = 192 << 10;
+/// No ping has a field with this number, so every release ignores it.
+const BALLAST_FIELD: u32 = 2047;
 
+/// One process's clients share it.
 #[derive(Default)]
 pub struct Hedges {
-    /// Held through a hedge, so that a client has one at a time, however many of its reads are slow.
+    reads: Pace,
+    writes: Pace,
+    sent: Counter,
+    followed: Counter,
+    /// The last replica that was left, and the one that was quicker.
+    last_move: Mutex<Option<[String; 2]>>,
+}
+
+/// The budget for one kind of hedge.
+#[derive(Default)]
+struct Pace {
+    /// Held through a hedge, so that there is one at a time, however many calls are slow.
     turn: tokio::sync::Mutex<()>,
     /// When the last was under way, and the pause after it.
     last: Mutex<Option<(Instant, Duration)>>,
-    sent: Counter,
-    followed: Counter,
 }
 
 pub struct Hedged {
@@ -45,12 +66,22 @@ pub struct Hedged {
 impl Hedges {
     pub fn register(&self, registry: &mut Registry) {
         let (sent, followed) = (self.sent.clone(), self.followed.clone());
-        registry.register("hedges", "Slow reads also sent to another replica", sent);
+        registry.register(
+            "hedges",
+            "Slow transfers for which it tried another replica",
+            sent,
+        );
         registry.register("hedges_followed", "Those after which it moved", followed);
     }
 
+    /// How many moves there have been, and the last.
+    pub fn last_move(&self) -> Option<(u64, [String; 2])> {
+        let last = self.last_move.lock().expect("no holder panics");
+        Some((self.followed.get(), last.clone()?))
+    }
+
     /// Runs beside a read at `home`, and returns only if one of the `others` has answered it.
-    pub async fn hedge(
+    pub async fn hedge_read(
         &self,
         transport: &dyn Transport,
         (home, others): (&str, impl Fn() -> Vec<String>),
@@ -58,39 +89,95 @@ impl Hedges {
         body: Bytes,
     ) -> Hedged {
         sleep(SLOW).await;
-        let _turn = self.turn.lock().await;
+        let _turn = self.reads.turn.lock().await;
         loop {
-            let pause = self.next_pause().await;
-            let others = others();
-            let Some(index) = (self.sent.get() as usize).checked_rem(others.len()) else {
+            let pause = self.reads.wait_out_pause().await;
+            self.reads.note(pause);
+            let Some(other) = self.choose(others()) else {
                 continue;
             };
-            self.sent.inc();
-            let hedged = compare(transport, [home, &others[index]], method, body.clone()).await;
-            self.note(pause);
+            let hedged = compare(transport, [home, &other], method, body.clone()).await;
+            self.reads.note(pause);
             if let Some(hedged) = hedged {
-                self.followed.inc_by(hedged.quicker.is_some().into());
+                hedged.quicker.iter().for_each(|it| self.follow(home, it));
                 return hedged;
             }
         }
     }
 
+    /// Runs beside a write of so many `bytes` at `home`. It returns only if that had better begin again
+    /// at one of the `others`.
+    pub async fn hedge_write(
+        &self,
+        transport: &dyn Transport,
+        (home, others): (&str, impl Fn() -> Vec<String>),
+        bytes: u64,
+    ) -> String {
+        if bytes < 2 * CHATTER_BYTES {
+            return pending().await;
+        }
+        let delivered = || transport.flow(home).map_or(0, |it| it.delivered);
+        let first = delivered();
+        loop {
+            self.writes.wait_out_pause().await;
+            let before = delivered();
+            sleep(SLOW).await;
+            let now = transport.flow(home).unwrap_or_default();
+            let moved = now.delivered.saturating_sub(before);
+            let left = bytes.saturating_sub(now.delivered.saturating_sub(first));
+            // A write that waits for its turn at a busy replica leaves the link idle.
+            if now.backlog < CHATTER_BYTES || left <= NEARLY_THERE * moved {
+                continue;
+            }
+            let Ok(_turn) = self.writes.turn.try_lock() else {
+                continue;
+            };
+            // On the client's own narrow link, each hedge costs a quarter of a second or so.
+            self.writes.note(LONGEST_PAUSE);
+            let Some(other) = self.choose(others()) else {
+                continue;
+            };
+            let ballast = (moved / 2).clamp(CHATTER_BYTES, MOST_BALLAST_BYTES);
+            // The bytes that have crossed would be lost, so the other must make up for those too.
+            let to_beat =
+                moved.max(1) as f64 * (CLEARLY_QUICKER as f64).max(bytes as f64 / left as f64);
+            let limit = TRIAL.min(SLOW.mul_f64(ballast as f64 / to_beat));
+            if takes_ballast(transport, &other, ballast, limit).await {
+                self.writes.note(SLOW);
+                self.follow(home, &other);
+                return other;
+            }
+        }
+    }
+
+    fn choose(&self, mut others: Vec<String>) -> Option<String> {
+        let index = (self.sent.get() as usize).checked_rem(others.len())?;
+        self.sent.inc();
+        Some(others.swap_remove(index))
+    }
+
+    fn follow(&self, from: &str, to: &str) {
+        let mut last = self.last_move.lock().expect("no holder panics");
+        *last = Some([from.into(), to.into()]);
+        self.followed.inc();
+    }
+}
+
+impl Pace {
     fn note(&self, pause: Duration) {
         *self.last.lock().expect("no holder panics") = Some((Instant::now(), pause));
     }
 
-    /// Waits out the last pause.
-    async fn next_pause(&self) -> Duration {
+    /// Returns the next one.
+    async fn wait_out_pause(&self) -> Duration {
         let last = *self.last.lock().expect("no holder panics");
-        let pause = match last.filter(|(then, _)| then.elapsed() < CALM) {
+        match last.filter(|(then, _)| then.elapsed() < CALM) {
             Some((then, pause)) => {
                 sleep_until(then + pause).await;
                 (2 * pause).min(LONGEST_PAUSE)
             }
             None => SLOW,
-        };
-        self.note(pause);
-        pause
+        }
     }
 }
 
@@ -117,4 +204,18 @@ async fn compare(
             return None;
         }
     }
+}
+
+/// Whether a replica serves, and takes so many bytes within `limit`. The first ping opens the connection,
+/// and the second its window.
+async fn takes_ballast(transport: &dyn Transport, at: &str, bytes: u64, limit: Duration) -> bool {
+    for (bytes, limit) in [(0, TRIAL), (bytes, 2 * limit), (bytes, limit)] {
+        let mut ping = Ping {}.encode().to_vec();
+        prost::encoding::bytes::encode(BALLAST_FIELD, &vec![0; bytes as usize], &mut ping);
+        let answer = timeout(limit, transport.call(at, Ping::METHOD, ping.into())).await;
+        if !answer.is_ok_and(|it| it.and_then(Health::decode).is_ok_and(|it| it.serving)) {
+            return false;
+        }
+    }
+    true
 }

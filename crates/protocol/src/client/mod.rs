@@ -106,6 +106,24 @@ impl Client {
         Self::open(connection, false)
     }
 
+    /// A client of the same process with connections of its own, which records nothing. Once either has found
+    /// a replica slow to send or receive, both leave it.
+    pub fn beside(&self, connection: &Connection) -> anyhow::Result<Self> {
+        Ok(self.beside_over(Arc::new(Vetted::new(connection, false)?)))
+    }
+
+    /// The same over any transport.
+    pub fn beside_over(&self, transport: Arc<dyn Transport>) -> Self {
+        let own = &self.replicas;
+        let mut replicas = Replicas::new(transport, own.configured.clone(), own.random());
+        replicas.hedges = own.hedges.clone();
+        Self {
+            replicas: Arc::new(replicas),
+            history: None,
+            ..self.clone()
+        }
+    }
+
     fn open(connection: &Connection, renews: bool) -> anyhow::Result<Self> {
         ensure!(!connection.replicas.is_empty(), "`replicas` is empty");
         for address in &connection.replicas {

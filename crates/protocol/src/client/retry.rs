@@ -12,7 +12,7 @@
 //! first. So the client is more patient, and pings less often, for as long as its pings are slow.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ const STAGGER: Duration = Duration::from_millis(100);
 const TRANSFER_BYTES: u64 = 1400;
 /// How long a transfer may stand still. A full link loses packets, and TCP waits to resend them.
 const STALL: Duration = Duration::from_secs(2);
+/// How often a waiting call asks the kernel whether its replica's machine still acknowledges anything.
+const LOOK_AT_LINK: Duration = Duration::from_millis(250);
 /// Far more than a client's other calls bring in that time.
 const DOWNLOAD_BYTES: u64 = 64 << 10;
 /// Repeats a call that a live replica never answers. It doubles too, so any upload gets through.
@@ -86,7 +88,9 @@ pub struct Replicas {
     /// Since when it has had nothing but failures.
     failing_since: Mutex<Option<Instant>>,
     random: Mutex<StdRng>,
-    pub hedges: Hedges,
+    pub hedges: Arc<Hedges>,
+    /// How many moves after hedges it has heard of, its own and those of the clients beside it.
+    moves_heeded: AtomicU64,
 }
 
 /// How a call ended.
@@ -116,7 +120,8 @@ impl Replicas {
             order: Mutex::new(order),
             left: watch::Sender::default(),
             random: Mutex::new(random),
-            hedges: Hedges::default(),
+            hedges: Arc::default(),
+            moves_heeded: AtomicU64::new(0),
         }
     }
 
@@ -159,6 +164,11 @@ impl Replicas {
     pub async fn call(&self, method: &'static str, body: Bytes, limit: Duration) -> Answer {
         let mut last = Error::Unknown("no replica answered in time".into());
         let mut in_doubt = false;
+        if let Some((count, [slow, quicker])) = self.hedges.last_move()
+            && self.moves_heeded.swap(count, Relaxed) != count
+        {
+            self.move_home(&slow, &quicker);
+        }
         let attempts = async {
             let (mut failures, mut moves, mut warned) = (0, 0, Instant::now());
             loop {
@@ -253,12 +263,21 @@ impl Replicas {
             self.move_home(home, next);
             self.left.send_replace(home.to_owned());
         };
-        let replicas = (home, || self.others(home));
-        let hedge = (self.hedges).hedge(&*self.transport, replicas, method, body.clone());
+        let (transport, replicas) = (&*self.transport, (home, || self.others(home)));
+        let hedge = (self.hedges).hedge_read(transport, replicas, method, body.clone());
+        let quicker = (self.hedges).hedge_write(transport, replicas, body.len() as u64);
+        let better = async {
+            tokio::select! {
+                biased;
+                next = self.find_better(home, method, head_start) => next,
+                next = self.find_other_if_gone(home), if method != Watch::METHOD => next,
+                next = quicker => next,
+            }
+        };
         tokio::select! {
             biased;
             reply = self.transport.call(home, method, body) => Ok(reply),
-            next = self.find_better(home, method, head_start) => {
+            next = better => {
                 leave_for(&next);
                 Err(next)
             }
@@ -293,7 +312,8 @@ impl Replicas {
                     let before = self.transport.flow(home);
                     sleep(head_start.max(self.allowance_for_lag())).await;
                     if !is_held_up(before) {
-                        let next = self.first_other_serving(home).await;
+                        let stagger = STAGGER.max(self.allowance_for_lag() / LAGS_WAITED);
+                        let next = self.first_other_serving(home, stagger).await;
                         if !is_held_up(before) {
                             return next;
                         }
@@ -308,13 +328,34 @@ impl Replicas {
         }
     }
 
-    async fn first_other_serving(&self, home: &str) -> String {
+    /// A busy replica's machine still acknowledges what it is sent. One that doesn't has lost its power
+    /// or its link, so it gets none of the patience that a slow cluster or a large schedule earns.
+    async fn find_other_if_gone(&self, home: &str) -> String {
+        let is_gone_since = |before: Option<Flow>| {
+            let flows = self.transport.flow(home).zip(before);
+            flows.is_some_and(|(now, before)| now.is_resending && now.progress_since(before) == 0)
+                && !self.is_crossing(home, None)
+        };
+        loop {
+            sleep(LOOK_AT_LINK / 2).await;
+            let before = self.transport.flow(home);
+            sleep(LOOK_AT_LINK).await;
+            if is_gone_since(before) {
+                let next = self.first_other_serving(home, STAGGER).await;
+                if is_gone_since(before) {
+                    return next;
+                }
+            }
+        }
+    }
+
+    async fn first_other_serving(&self, home: &str, stagger: Duration) -> String {
         loop {
             let known = self.addresses();
             let race = (0..)
                 .zip(self.others(home))
                 .map(|(turn, address)| async move {
-                    sleep(STAGGER.max(self.allowance_for_lag() / LAGS_WAITED) * turn).await;
+                    sleep(stagger * turn).await;
                     self.until_serving(&address, PING_AFTER, || ()).await;
                     address
                 });

@@ -223,13 +223,8 @@ async fn answer(
     let admission = admission?;
     handler.check(&expected_by(request.headers())?)?;
     handler.check_release(caller, &method, crate::Release::of(request.headers()))?;
-    let turn = OptionFuture::from(admission.turn).await.flatten();
+    OptionFuture::from(admission.wait).await;
     let arrived = Notify::new();
-    let pass_turn_on = async {
-        if let Some(_turn) = turn {
-            _ = timeout(LONGEST_TURN, arrived.notified()).await;
-        }
-    };
     let room = OnceLock::new();
     let service = tower::service_fn(|request: tonic::Request<Bytes>| async {
         arrived.notify_one();
@@ -240,18 +235,32 @@ async fn answer(
     });
     let mut grpc = tonic::server::Grpc::new(Raw).max_decoding_message_size(admission.max_bytes);
     let answer = async {
-        let Some(room_for) = admission.room else {
+        if admission.turn.is_none() && admission.room.is_none() {
             return Ok(grpc.unary(service, request.map(Body::new)).await);
-        };
+        }
         let (head, body) = request.into_parts();
         let (length, body) = stated_length(body).await;
         // One that is too long is refused for that, and for good.
         let length = length.filter(|&it| it <= admission.max_bytes);
-        let _room = (length.map(room_for).transpose()).inspect_err(|_| arrived.notify_one())?;
-        let request = http::Request::from_parts(head, body);
-        Ok::<_, Error>(grpc.unary(service, request).await)
+        let turn = admission
+            .turn
+            .zip(length)
+            .map(|(turn_for, it)| turn_for(it));
+        let turn = OptionFuture::from(turn).await;
+        let room = admission
+            .room
+            .zip(length)
+            .map(|(room_for, it)| room_for(it));
+        let _room = room.transpose()?;
+        let pass_turn_on = async {
+            if let Some(_turn) = turn {
+                _ = timeout(LONGEST_TURN, arrived.notified()).await;
+            }
+        };
+        let answer = grpc.unary(service, http::Request::from_parts(head, body));
+        Ok::<_, Error>(futures::join!(answer, pass_turn_on).0)
     };
-    let (answer, ()) = futures::join!(timeout(CALL_LIMIT, answer), pass_turn_on);
+    let answer = timeout(CALL_LIMIT, answer).await;
     let answer = answer.map_err(|_| Error::Unknown("the call took too long".into()))??;
     Ok(answer.map(|body| until_sent(body, (admission.permit, room))))
 }

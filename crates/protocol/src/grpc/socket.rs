@@ -45,6 +45,9 @@ impl Gauge {
             received: info.tcpi_bytes_received,
             delivered: info.tcpi_bytes_acked,
             is_sending: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
+            backlog: u64::from(info.tcpi_notsent_bytes)
+                + u64::from(info.tcpi_unacked.saturating_sub(1)) * u64::from(info.tcpi_snd_mss),
+            is_resending: info.tcpi_retransmits > 0,
         })
     }
 

@@ -27,7 +27,7 @@ mod writes;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use ledger::Command;
 use protocol::calls::{Call, ListReleases, Message, Method};
@@ -99,13 +99,9 @@ impl Handler for Service {
         let admission = self.limits.admit(&caller.identity, method)?;
         let node = (caller.identity.role == Role::Area).then(|| self.replica.node.clone());
         let wait = node.and_then(|node| self.lobby.wait(move || node.is_serving()));
-        let spreader = (method == Method::Submit).then(|| self.replica.spreader.clone());
-        let turn = (wait.is_some() || spreader.is_some()).then_some(async {
-            OptionFuture::from(wait).await;
-            spreader?.turn_to_upload().await
-        });
         Ok(Admission {
-            turn: turn.map(FutureExt::boxed),
+            wait: wait.map(FutureExt::boxed),
+            turn: self.turn_to_upload(caller, method),
             room: self.room_to_upload(caller, method),
             ..admission
         })

@@ -9,7 +9,7 @@ use protocol::calls::{
     Fetch, ListCycles, ListEvents, ListReports, ListVersions, MAX_FETCH, Message, Method,
     ReadInputs, ReadSetpoints, Receive,
 };
-use protocol::{Caller, Error, Held, Identity, Role, RoomFor, Span};
+use protocol::{Caller, Error, Held, Identity, Role, RoomFor, Span, TurnFor};
 use summary::MAX_SUMMARY_BYTES;
 
 use super::Service;
@@ -70,9 +70,24 @@ impl Triage {
 impl Service {
     pub fn register_metrics(&self, registry: &mut Registry) {
         let triage = &self.triage;
-        (triage.uploads).register(registry.sub_registry_with_prefix("uploads"));
+        let uploads = registry.sub_registry_with_prefix("uploads");
+        triage.uploads.register(uploads);
+        self.replica.spreader.register(uploads);
         triage.searches.register(registry);
         triage.lookups.register(registry);
+    }
+
+    /// A summary stays with its sender until its operator's turn.
+    pub(super) fn turn_to_upload(&self, caller: &Caller, method: Method) -> Option<TurnFor> {
+        if method != Method::Submit {
+            return None;
+        }
+        let (spreader, account) = (self.replica.spreader.clone(), self.account(caller));
+        Some(Box::new(move |bytes| {
+            Box::pin(async move {
+                Box::new(spreader.turn_to_upload(&account.party.name, bytes).await) as Held
+            })
+        }))
     }
 
     /// The room for an area's large request, which it must have before that is read.
@@ -159,7 +174,7 @@ impl Service {
         })
     }
 
-    fn account(&self, caller: &Caller) -> Account {
+    pub(super) fn account(&self, caller: &Caller) -> Account {
         let caller = caller.identity.clone();
         let operator = self.replica.peek(|ledger| {
             let enrolment = ledger.enrolment(&caller.name);

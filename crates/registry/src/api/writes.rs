@@ -17,7 +17,7 @@ use super::access::allow;
 use super::limits::{Use, Write};
 use crate::Holding;
 use crate::barrier::PROMPT;
-use crate::payloads::{Purpose, Stored};
+use crate::payloads::Stored;
 
 /// How long a patch waits for this disk to give its base.
 const BASE_LIMIT: Duration = Duration::from_millis(100);
@@ -202,7 +202,8 @@ impl Visit<'_> {
         };
         self.spend(Write::Upload(payload.len()))?;
         // A majority holds the bytes before the log hears of them.
-        let stored = (self.replica).store_payload(payload, Purpose::Summary, Some(&cycle));
+        let operator = self.service.account(self.caller).party.name;
+        let stored = self.replica.store_summary(payload, &operator, &cycle);
         let stored = Some(stored.await?);
         self.propose(command, stored).await.map(|_| Done {})
     }

@@ -1,5 +1,6 @@
 //! This replica's part in Raft: the handle on it once it runs, and its answers to the others.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -175,6 +176,10 @@ impl Node {
         contact.is_some_and(|at| at.elapsed() < time)
     }
 
+    pub fn leads(&self) -> bool {
+        (self.raft()).is_ok_and(|it| it.server_metrics().borrow_watched().state.is_leader())
+    }
+
     /// If this replica leads, passes the lead on, so that stopping it costs no election timeout.
     pub async fn hand_over(&self) {
         let Ok(raft) = self.raft() else { return };
@@ -182,7 +187,7 @@ impl Node {
         let voters: BTreeSet<_> = metrics.membership_config.voter_ids().collect();
         let heir = (metrics.replication.into_iter().flatten())
             .filter(|(id, _)| *id != self.id && voters.contains(id))
-            .max_by_key(|&(id, matched)| (self.peers.is_in_touch(id), matched));
+            .max_by_key(|&(id, matched)| (Reverse(self.peers.unfitness(id)), matched));
         if let Some((heir, _)) = heir
             && raft.trigger().transfer_leader(heir).await.is_ok()
         {

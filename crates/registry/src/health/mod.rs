@@ -15,6 +15,7 @@ use protocol::{Health, Member, Membership};
 use crate::consensus::{Node, addresses_of, position_of};
 use crate::horizon::Keeper;
 use crate::landmark::Landmark;
+use crate::limping::Limping;
 use crate::payloads::Repair;
 use crate::peers::Peers;
 use crate::store::Store;
@@ -22,10 +23,10 @@ use endings::Endings;
 
 type Reading = fn(&Vitals, &Health) -> u64;
 
-const GAUGES: [(&str, &str, Reading); 16] = [
+const GAUGES: [(&str, &str, Reading); 18] = [
     (
         "serving",
-        "1 once it has recovered, while a leader is in touch",
+        "1 once it has recovered, while a leader is in touch and it doesn't limp",
         |_, it| it.serving.into(),
     ),
     ("leading", "1 if it is the leader", |_, it| {
@@ -63,6 +64,19 @@ const GAUGES: [(&str, &str, Reading); 16] = [
             let lost = |member: &&Member| !replica.peers.is_in_touch(member.id);
             it.members.iter().filter(lost).count() as u64
         },
+    ),
+    (
+        "members_slow",
+        "Members that it finds far slower than the others",
+        |replica, it| {
+            let slow = |member: &&Member| replica.peers.is_slow(member.id);
+            it.members.iter().filter(slow).count() as u64
+        },
+    ),
+    (
+        "limping",
+        "1 while a majority finds it slow",
+        |replica, _| replica.limping.limps().into(),
     ),
     ("disk_free_bytes", "Free space on its disk", |replica, _| {
         replica.store.disk.free_bytes().unwrap_or(0)
@@ -102,6 +116,7 @@ pub struct Vitals {
     repair: Arc<Repair>,
     landmark: Arc<Landmark>,
     keeper: Arc<Keeper>,
+    limping: Arc<Limping>,
     pub endings: Arc<Endings>,
 }
 
@@ -113,6 +128,7 @@ impl Vitals {
         repair: &Arc<Repair>,
         landmark: &Arc<Landmark>,
         keeper: &Arc<Keeper>,
+        limping: &Arc<Limping>,
     ) -> Self {
         Self {
             node: node.clone(),
@@ -121,6 +137,7 @@ impl Vitals {
             repair: repair.clone(),
             landmark: landmark.clone(),
             keeper: keeper.clone(),
+            limping: limping.clone(),
             endings: Arc::default(),
         }
     }
@@ -163,7 +180,8 @@ impl Vitals {
             ..Health::default()
         };
         if let Ok(raft) = self.node.raft() {
-            health.serving = self.node.is_serving();
+            // One that limps still answers calls, but its clients move as soon as another serves.
+            health.serving = self.node.is_serving() && !self.limping.limps();
             let metrics = raft.metrics();
             let metrics = metrics.borrow_watched();
             health.leader = metrics.current_leader;
@@ -196,6 +214,12 @@ impl Vitals {
     ) -> anyhow::Result<SocketAddr> {
         let mut registry = Registry::with_prefix("flexgate_registry");
         add_more(&mut registry);
+        let hand_overs = self.limping.hand_overs.clone();
+        registry.register(
+            "hand_overs",
+            "Times that it gave up the lead for limping",
+            hand_overs,
+        );
         let gauges = GAUGES.map(|(name, help, reading)| {
             let gauge = Gauge::<i64>::default();
             registry.register(name, help, gauge.clone());
@@ -224,6 +248,10 @@ impl Vitals {
         if !self.node.has_joined() {
             Some(
                 "recovering: waiting for other replicas or their payloads, or for the cluster to be formed",
+            )
+        } else if self.limping.limps() {
+            Some(
+                "limping: the other replicas find its link or its processor far slower than theirs",
             )
         } else if !health.serving {
             Some("no leader is in touch")

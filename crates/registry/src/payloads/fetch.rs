@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,16 +14,19 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use summary::{Digest, MAX_SUMMARY_BYTES};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::consensus::LogStore;
-use crate::peers::{Peers, call};
+use crate::peers::{Lane, Peers, call};
 use crate::rule::{ReplicaId, are_enough};
-use crate::store::{Holding, Payload, Purpose, Store};
+use crate::store::{Holding, Payload, Purpose, Store, lock};
 use crate::vault::Vault;
 
 /// How long one replica is given to supply a payload before the next is asked as well.
 pub const PATIENCE: Duration = Duration::from_millis(100);
+/// After a slow fetch, it is given up to this much longer, for so long.
+const LONGEST_PACE: Duration = Duration::from_secs(2);
+const PACE_LIFE: Duration = Duration::from_secs(3);
 /// How long a catch-up waits for a slow disk. To give up would only start the same read again.
 pub(super) const GRACE: Duration = Duration::from_mins(1);
 /// An answer takes no further payloads once it has this many bytes.
@@ -32,11 +35,21 @@ const ANSWER_BYTES: usize = 2 << 20;
 /// The answer is what the replica has of each of the first few. It comes with its grace.
 #[derive(Serialize, Deserialize)]
 pub struct Fetch(Vec<Digest>, #[serde(skip)] Duration);
-call!(Fetch -> Vec<Holding>, Bulk, 5, fn reply_bytes(&self) -> usize {
+call!(Fetch -> Vec<Holding>, _, 5, fn lane(&self) -> Lane {
+    lane_for(self.1)
+}, fn reply_bytes(&self) -> usize {
     MAX_SUMMARY_BYTES
 }, fn grace(&self) -> Duration {
     self.1
 });
+
+/// Only a catch-up has any grace, and no caller is waiting for that.
+fn lane_for(grace: Duration) -> Lane {
+    match grace.is_zero() {
+        true => Lane::Bulk,
+        false => Lane::Background,
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum Missing {
@@ -65,6 +78,8 @@ pub struct Fetcher {
     log: LogStore,
     /// The count of the store's losses that it has made good. `u64::MAX` until it has recovered.
     recovered_from: AtomicU64,
+    /// When a fetch for a caller last ended, and how much more patience it earned the next.
+    pace: Mutex<Option<(Instant, Duration)>>,
 }
 
 impl Fetcher {
@@ -82,6 +97,7 @@ impl Fetcher {
             peers,
             log,
             recovered_from: AtomicU64::new(u64::MAX),
+            pace: Mutex::default(),
         }
     }
 
@@ -92,21 +108,22 @@ impl Fetcher {
 
     /// The bytes of a payload that the log names. If they had to be fetched, they are saved here.
     pub async fn get(&self, digest: Digest) -> Result<Bytes, Missing> {
-        self.find(digest, |_| true).await
+        self.complete(digest, self.own(digest).await, true).await
     }
 
     /// The bytes of any payload. It may be an unused upload, so a copy is only repaired, not made.
     ///
     /// A gate may be waiting, so if this disk is slow the other replicas are asked as well.
     pub async fn look_up(&self, digest: Digest) -> Result<Bytes, Missing> {
-        let wanted = [digest];
-        let elsewhere =
-            sleep(PATIENCE).then(|()| self.fetch_some(&wanted, PATIENCE, Duration::ZERO));
-        tokio::select! {
+        let (wanted, own) = ([digest], self.own(digest));
+        let elsewhere = sleep(PATIENCE).then(|()| self.fetch_for_a_caller(&wanted));
+        let own = tokio::select! {
             biased;
-            found = self.find(digest, |own| matches!(own, Holding::Damaged)) => found,
-            Ok(payloads) = elsewhere => Ok(payloads[0].bytes().clone()),
-        }
+            own = own => own,
+            Ok(payloads) = elsewhere => return Ok(payloads[0].bytes().clone()),
+        };
+        let saves = matches!(own, Holding::Damaged);
+        self.complete(digest, own, saves).await
     }
 
     pub async fn answer(&self, Fetch(digests, _): Fetch) -> io::Result<Vec<Holding>> {
@@ -122,30 +139,45 @@ impl Fetcher {
         Ok(holdings)
     }
 
-    async fn find(&self, digest: Digest, saves: fn(&Holding) -> bool) -> Result<Bytes, Missing> {
+    async fn own(&self, digest: Digest) -> Holding {
         let own = self.answer(Fetch(vec![digest], Duration::ZERO)).await.ok();
-        let own = match own.and_then(|mut it| it.pop()) {
-            Some(Holding::Intact(bytes)) => return Ok(bytes),
-            own => own.unwrap_or(Holding::Damaged),
-        };
+        own.and_then(|mut it| it.pop()).unwrap_or(Holding::Damaged)
+    }
+
+    /// The bytes of this replica's `own` copy, or else of another's.
+    async fn complete(&self, digest: Digest, own: Holding, saves: bool) -> Result<Bytes, Missing> {
+        if let Holding::Intact(bytes) = own {
+            return Ok(bytes);
+        }
         let payload = self.fetch_one(digest).await?;
         let bytes = payload.bytes().clone();
-        if saves(&own)
-            && let Err(error) = self.store.put(vec![payload], Purpose::Summary).await
-        {
+        if saves && let Err(error) = self.store.put(vec![payload], Purpose::Summary).await {
             tracing::warn!(%digest, %error, "a fetched payload could not be saved");
         }
         Ok(bytes)
     }
 
     async fn fetch_one(&self, digest: Digest) -> Result<Payload, Missing> {
-        match self.fetch_some(&[digest], PATIENCE, Duration::ZERO).await {
+        match self.fetch_for_a_caller(&[digest]).await {
             Ok(mut found) => Ok(found.remove(0)),
             Err(denials) => Err(self
                 .judge(&[digest], denials, &self.voters())
                 .await
                 .remove(0)),
         }
+    }
+
+    /// On a link that is short, asking two replicas for the same bytes would only slow it further.
+    async fn fetch_for_a_caller(&self, digests: &[Digest]) -> Result<Vec<Payload>, Denials> {
+        let (began, last) = (Instant::now(), *lock(&self.pace));
+        let pace = last.filter(|it| it.0.elapsed() < PACE_LIFE);
+        let patience = PATIENCE + pace.map_or(Duration::ZERO, |it| it.1);
+        let found = self.fetch_some(digests, patience, Duration::ZERO).await?;
+        // Time that went on waiting for a silent replica says nothing of the link.
+        let took = began.elapsed();
+        let took = took.checked_sub(patience).unwrap_or(took);
+        *lock(&self.pace) = Some((Instant::now(), LONGEST_PACE.min(2 * took)));
+        Ok(found)
     }
 
     pub(super) fn voters(&self) -> Vec<BTreeSet<ReplicaId>> {
@@ -165,7 +197,12 @@ impl Fetcher {
         let mut others = self.peers.others();
         let first = usize::from(digests[0].0[0]) % others.len().max(1);
         others.rotate_left(first);
-        others.sort_by_key(|&id| (!self.peers.is_in_touch(id), self.peers.load(id)));
+        others.sort_by_key(|&id| {
+            (
+                self.peers.unfitness(id),
+                self.peers.load(id, lane_for(grace)),
+            )
+        });
         let ask = async |id| {
             (
                 id,

@@ -1,5 +1,6 @@
 //! Summaries and schedules across the replicas. They are content-addressed, and stay out of the log.
 
+mod copies;
 mod fetch;
 mod moved;
 mod pages;
@@ -7,6 +8,7 @@ mod repair;
 mod scrub;
 mod spread;
 mod stocktake;
+mod turns;
 mod unused;
 
 pub use fetch::{Fetch, Fetcher, Missing};

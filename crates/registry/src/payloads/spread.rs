@@ -2,31 +2,39 @@
 //!
 //! A replica with time to spare sends it to every voter at once. In a burst it sends only as many
 //! copies as make a majority, to the least busy replicas, and repair makes the rest afterwards.
+//! Operators take turns.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use ledger::Cycle;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::peers::{Peers, call};
+use super::copies::Copies;
+use super::turns::{Turn, Turns};
+use crate::peers::{Lane, Peers, call};
 use crate::rule::{Boot, ReplicaId, is_majority};
 use crate::store::{Destination, Payload, Purpose, Store};
 
 /// How many bytes may still be on their way to slow replicas after a majority has them.
 const BACKLOG_BYTES: usize = 16 << 20;
-/// How many summaries are taken in at once.
+/// How many of one operator's summaries are taken in at once. The others together get one more.
 const ARRIVING: usize = 4;
-/// How long the chosen replicas have before the others are sent a copy after all.
+/// An operator is sending little while it holds no more than one part in this many of what may be passed on
+/// at once. That much more room is kept beyond what any one may hold.
+const LITTLE: usize = 8;
+/// How long the chosen replicas have before one that is quicker is sent a copy after all.
 const PATIENCE: Duration = Duration::from_millis(200);
 
 /// A payload that no entry names yet. The answer is the digest of what was synced, and by whom.
@@ -35,8 +43,15 @@ pub struct Upload {
     purpose: Purpose,
     destination: Option<Destination>,
     bytes: Bytes,
+    #[serde(skip)]
+    is_express: bool,
 }
-call!(Upload -> (Digest, Boot), Bulk, 10);
+call!(Upload -> (Digest, Boot), _, 10, fn lane(&self) -> Lane {
+    match self.is_express {
+        true => Lane::Express,
+        false => Lane::Bulk,
+    }
+});
 
 impl Upload {
     /// The schedulers' inputs have the same purpose, but are for no cycle.
@@ -69,11 +84,11 @@ pub struct Spreader {
     store: Arc<Store>,
     peers: Arc<Peers>,
     spreading_bytes: usize,
-    arriving: Arc<Semaphore>,
-    spreading: Semaphore,
+    arriving: Arc<Turns>,
+    spreading: Arc<Turns>,
     backlog: Arc<Semaphore>,
-    /// Each copy on its way to a replica holds a clone of that replica's token.
-    tokens: Mutex<BTreeMap<ReplicaId, Arc<()>>>,
+    copies: Copies,
+    hedged: Counter,
 }
 
 impl Spreader {
@@ -88,21 +103,29 @@ impl Spreader {
             store,
             peers,
             spreading_bytes,
-            arriving: Arc::new(Semaphore::new(ARRIVING)),
-            spreading: Semaphore::new(spreading_bytes),
+            arriving: Turns::new(ARRIVING, 1),
+            spreading: Turns::new(spreading_bytes, spreading_bytes / LITTLE),
             backlog: Arc::new(Semaphore::new(BACKLOG_BYTES)),
-            tokens: Mutex::default(),
+            copies: Copies::default(),
+            hedged: Counter::default(),
         })
+    }
+
+    pub fn register(&self, registry: &mut Registry) {
+        let [unread, read] = [&self.arriving, &self.spreading].map(|it| it.waiting.clone());
+        registry.register(
+            "waiting",
+            "Summaries that are still with their senders",
+            unread,
+        );
+        registry.register("queued", "Those that wait to be passed on", read);
+        let hedged = self.hedged.clone();
+        registry.register("hedged", "Copies sent because another was slow", hedged);
     }
 
     /// Waits for the uploads that are queueing now to have their turn.
     pub async fn let_uploads_pass(&self) {
-        _ = self.spreading.acquire().await;
-    }
-
-    fn token(&self, id: ReplicaId) -> Arc<()> {
-        let mut tokens = self.tokens.lock().unwrap_or_else(PoisonError::into_inner);
-        tokens.entry(id).or_default().clone()
+        self.spreading.let_pass(None).await;
     }
 
     /// Lets the remaining copies go on if there is room. If not, repair makes them later.
@@ -114,52 +137,62 @@ impl Spreader {
 
     /// Takes summaries in only as fast as they are passed on. The rest of a burst waits with its
     /// senders, where it takes none of the memory or the threads that small writes need.
-    pub async fn turn_to_upload(self: Arc<Self>) -> Option<OwnedSemaphorePermit> {
-        let turn = self.arriving.clone().acquire_owned().await.ok();
-        self.let_uploads_pass().await;
+    pub async fn turn_to_upload(&self, operator: &str, bytes: usize) -> Turn {
+        let turn = self.arriving.take(operator, bytes, 1).await;
+        let is_long = self.spreading.waiting.get() > 2 * ARRIVING as i64;
+        (self.spreading.let_pass((!is_long).then_some(operator))).await;
         turn
     }
 
-    /// Returns once a majority of the voters has synced the payload.
+    /// Returns once a majority of the voters has synced the payload. A summary waits for its `operator`'s turn.
     pub async fn spread(
         self: &Arc<Self>,
         voters: &[BTreeSet<ReplicaId>],
         bytes: Bytes,
-        purpose: Purpose,
+        (purpose, operator): (Purpose, Option<&str>),
         cycle: Option<&Cycle>,
     ) -> io::Result<Stored> {
-        let destination = cycle.map(Destination::of);
+        let size = bytes.len();
+        let turn = OptionFuture::from(operator.map(|it| self.spreading.take(it, size, size))).await;
+        let is_burst =
+            (turn.as_ref()).is_some_and(|it| it.has_waited || self.arriving.is_crowded());
         let upload = Upload {
             purpose,
-            destination,
+            destination: cycle.map(Destination::of),
             bytes,
+            is_express: (turn.as_ref()).is_none_or(|it| it.held <= self.spreading_bytes / LITTLE),
         };
-        let size = upload.bytes.len().min(self.spreading_bytes) as u32;
-        let is_summary = upload.purpose == Purpose::Summary;
-        let (_turn, mut sparing) = match self.spreading.try_acquire_many(size) {
-            Err(_) if is_summary => (self.spreading.acquire_many(size).await.ok(), true),
-            turn => (
-                turn.ok(),
-                is_summary && self.arriving.available_permits() == 0,
-            ),
-        };
-        let mut unsent = self.best_last(voters);
+        let mut unsent = self.best_first(voters);
+        let at_first = BTreeMap::from_iter(unsent.iter().map(|&id| (id, self.copies.to(id))));
         let (mut copies, mut failures) = (FuturesUnordered::new(), Vec::new());
         let (mut hoped_for, mut holders) = (BTreeSet::new(), Holders::default());
+        // Once the chosen are late: how many bytes another must have saved meanwhile to count as quicker.
+        let mut overdue = None;
         loop {
-            while !(sparing && is_majority(voters, |id| hoped_for.contains(&id)))
-                && let Some(id) = unsent.pop()
-            {
+            for id in std::mem::take(&mut unsent) {
+                let is_wanted = !is_majority(voters, |id| hoped_for.contains(&id))
+                    || !is_burst && !self.peers.is_slow(id);
+                // If the link is short, or all are as slow, a further copy would only add to the wait.
+                let now = self.copies.to(id);
+                let is_quicker =
+                    |bytes| now.under_way == 0 || now.saved - at_first[&id].saved > bytes;
+                if !is_wanted && !overdue.is_some_and(is_quicker) {
+                    unsent.push(id);
+                    continue;
+                }
+                self.hedged.inc_by((!is_wanted).into());
                 hoped_for.insert(id);
-                let token = self.token(id);
-                let copy = self.clone().put_on(id, upload.clone());
-                copies.push(copy.map(move |copied| (id, copied, token)));
+                let under_way = self.copies.begin(id, size);
+                copies.push(self.clone().put_on(id, upload.clone()).map(move |copied| {
+                    under_way.end(copied.is_ok());
+                    (id, copied)
+                }));
             }
             match timeout(PATIENCE, copies.next()).await {
-                Ok(Some((_, Ok((digest, boot)), _))) => {
+                Ok(Some((_, Ok((digest, boot))))) => {
                     holders.0.push(boot);
                     if holders.are_majority(voters, &self.peers) {
-                        self.finish_later(copies.count(), size);
+                        self.finish_later(copies.count(), size.min(self.spreading_bytes) as u32);
                         return Ok(Stored { digest, holders });
                     }
                     if !self.peers.is_latest(boot) {
@@ -167,7 +200,7 @@ impl Spreader {
                         failures.push(format!("replica {} is starting", boot.replica));
                     }
                 }
-                Ok(Some((id, Err(error), _))) => {
+                Ok(Some((id, Err(error)))) => {
                     hoped_for.remove(&id);
                     failures.push(format!("replica {id}: {error}"));
                 }
@@ -176,20 +209,26 @@ impl Spreader {
                         format!("no majority saved the payload ({})", failures.join("; "));
                     return Err(io::Error::other(message));
                 }
-                Err(_) => sparing = false,
+                Err(_) => {
+                    let is_late = |id: &&ReplicaId| holders.0.iter().all(|it| it.replica != **id);
+                    let owed = |id: &ReplicaId| match self.peers.unfitness(*id) {
+                        (false, false) => 2 * (at_first[id].under_way + size),
+                        _ => 0,
+                    };
+                    overdue = hoped_for.iter().filter(is_late).map(owed).min();
+                }
             }
         }
     }
 
-    /// The voters, ending with this replica and, before it, those with the fewest copies to take.
-    fn best_last(&self, voters: &[BTreeSet<ReplicaId>]) -> Vec<ReplicaId> {
+    /// The voters, beginning with this replica, and then those with the least to take.
+    fn best_first(&self, voters: &[BTreeSet<ReplicaId>]) -> Vec<ReplicaId> {
         let everyone: BTreeSet<_> = voters.iter().flatten().copied().collect();
         let mut everyone = Vec::from_iter(everyone);
         everyone.sort_by_cached_key(|&id| {
-            let busy = Arc::strong_count(&self.token(id));
             // Ties go to the replicas that follow this one, so that no one is everyone's choice.
-            let distance = id.wrapping_sub(self.me);
-            Reverse((id != self.me, !self.peers.is_in_touch(id), busy, distance))
+            let (owed, distance) = (self.copies.to(id).owed(), id.wrapping_sub(self.me));
+            (id != self.me, self.peers.unfitness(id), owed, distance)
         });
         everyone
     }

@@ -1,8 +1,11 @@
 //! The form of a call between replicas. Each part of a replica defines the calls that it makes.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
+use protocol::Transport;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -11,21 +14,52 @@ use crate::rule::{Boots, ClusterId, Fingerprint, Position, ReplicaId};
 /// Starts the name of every call. The version of the messages follows it.
 pub const PREFIX: &str = "/flexgate.peer.";
 
-/// Separate connections, so that a vote or a small write never queues behind a payload.
+/// Separate connections, so that no call queues behind a less urgent one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
+    /// Votes and small writes.
     Control,
+    /// Schedules, and the summaries of operators that are sending little.
+    Express,
+    /// Other summaries, payloads that a caller is waiting for, and snapshots.
     Bulk,
+    /// Repair, and the copying of history.
+    Background,
+    /// Echoes, which must wait for nothing but the link and the process.
+    Trial,
     /// It judges certificates by the log's time, and so carries only a question about the time.
     Dating,
+}
+
+/// A transport for each [`Lane`].
+pub struct Lanes(BTreeMap<Lane, Arc<dyn Transport>>);
+
+impl Lanes {
+    pub fn new<E>(open: impl Fn(Lane) -> Result<Arc<dyn Transport>, E>) -> Result<Self, E> {
+        use Lane::*;
+        let all = [Control, Express, Bulk, Background, Trial, Dating].into_iter();
+        let all = all.map(|lane| Ok((lane, open(lane)?)));
+        all.collect::<Result<_, E>>().map(Self)
+    }
+
+    /// One transport for all, where calls don't queue.
+    pub fn shared(transport: Arc<dyn Transport>) -> Self {
+        let Ok(lanes) = Self::new(|_| Ok::<_, Infallible>(transport.clone()));
+        lanes
+    }
+
+    pub(super) fn of(&self, lane: Lane) -> &dyn Transport {
+        &*self.0[&lane]
+    }
 }
 
 pub trait Call: Serialize + DeserializeOwned + Send + Sync {
     type Reply: Serialize + DeserializeOwned + Send;
     const METHOD: &'static str;
-    const LANE: Lane;
     /// How long the answer may take, beside the time for the bytes to cross.
     const TIMEOUT: Duration;
+
+    fn lane(&self) -> Lane;
 
     /// About how large the answer can be, if that is more than a few packets.
     fn reply_bytes(&self) -> usize {
@@ -39,12 +73,17 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync {
 }
 
 /// Makes a type a call: its name, its reply, its lane, its timeout in seconds, and any methods.
+/// With `_` for the lane, one of the methods chooses that.
 macro_rules! call {
     ($name:ident -> $reply:ty, $lane:ident, $seconds:literal $(, $method:item)*) => {
+        $crate::peers::call!($name -> $reply, _, $seconds, fn lane(&self) -> $crate::peers::Lane {
+            $crate::peers::Lane::$lane
+        } $(, $method)*);
+    };
+    ($name:ident -> $reply:ty, _, $seconds:literal $(, $method:item)*) => {
         impl $crate::peers::Call for $name {
             type Reply = $reply;
             const METHOD: &'static str = concat!("/flexgate.peer.v8/", stringify!($name));
-            const LANE: $crate::peers::Lane = $crate::peers::Lane::$lane;
             const TIMEOUT: std::time::Duration = std::time::Duration::from_secs($seconds);
             $($method)*
         }

@@ -11,12 +11,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use protocol::{Error, Transport};
+use protocol::Error;
 use tokio::sync::{Notify, SetOnce, watch};
 use tokio::time::timeout;
 
 pub(crate) use call::call;
-pub use call::{Call, Lane, PREFIX};
+pub use call::{Call, Lane, Lanes, PREFIX};
 pub use former::{BOOTS_FILE, Former};
 
 use crate::rule::{
@@ -32,13 +32,6 @@ const VOID_EVERY: Duration = Duration::from_millis(100);
 /// Well within the timeout of the answer that waits for it.
 const SAVED_WITHIN: Duration = Duration::from_millis(300);
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(5);
-
-/// A transport for each [`Lane`].
-pub struct Lanes {
-    pub control: Arc<dyn Transport>,
-    pub bulk: Arc<dyn Transport>,
-    pub dating: Arc<dyn Transport>,
-}
 
 pub struct Peers {
     me: ReplicaId,
@@ -71,6 +64,8 @@ struct Known {
     rivals: Vec<Boot>,
     /// The replicas whose latest call failed.
     out_of_touch: BTreeSet<ReplicaId>,
+    /// Those whose echoes are far slower than the others'.
+    slow: BTreeSet<ReplicaId>,
     /// The bytes of the calls under way on each connection, which a new call may wait behind.
     under_way: BTreeMap<(ReplicaId, Lane), usize>,
 }
@@ -98,6 +93,7 @@ impl Peers {
                 campaign: Campaign::default(),
                 addresses,
                 out_of_touch: BTreeSet::new(),
+                slow: BTreeSet::new(),
                 under_way: BTreeMap::new(),
             }),
             new_boot: Notify::new(),
@@ -192,10 +188,23 @@ impl Peers {
         !self.known().out_of_touch.contains(&id)
     }
 
-    /// How many bytes of large messages are under way to or from a replica.
-    pub fn load(&self, id: ReplicaId) -> usize {
+    pub fn is_slow(&self, id: ReplicaId) -> bool {
+        self.known().slow.contains(&id)
+    }
+
+    pub fn set_slow(&self, slow: BTreeSet<ReplicaId>) {
+        self.known().slow = slow;
+    }
+
+    /// Sorts the dead last, and the slow before them.
+    pub fn unfitness(&self, id: ReplicaId) -> (bool, bool) {
+        (!self.is_in_touch(id), self.is_slow(id))
+    }
+
+    /// How many bytes are under way to or from a replica on one lane.
+    pub fn load(&self, id: ReplicaId, lane: Lane) -> usize {
         let known = self.known();
-        known.under_way.get(&(id, Lane::Bulk)).copied().unwrap_or(0)
+        known.under_way.get(&(id, lane)).copied().unwrap_or(0)
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
@@ -369,20 +378,11 @@ impl Peers {
 
     /// The error is [`io::ErrorKind::NotConnected`] only if the request can't have arrived.
     async fn send<C: Call>(&self, address: &str, envelope: &Envelope<C>) -> io::Result<Bytes> {
-        let to = envelope.to;
-        let lane = match C::LANE {
-            Lane::Control => &self.lanes.control,
-            Lane::Bulk => &self.lanes.bulk,
-            Lane::Dating => &self.lanes.dating,
-        };
+        let (to, lane) = (envelope.to, envelope.call.lane());
         let body = encode(envelope).map_err(io::Error::other)?;
-        let load = Load::add(
-            self,
-            (to, C::LANE),
-            body.len() + envelope.call.reply_bytes(),
-        );
+        let load = Load::add(self, (to, lane), body.len() + envelope.call.reply_bytes());
         let limit = C::TIMEOUT + Duration::from_secs_f64(load.total as f64 / BYTES_A_SECOND);
-        let mut call = lane.call(address, C::METHOD, body);
+        let mut call = self.lanes.of(lane).call(address, C::METHOD, body);
         let mut answer = timeout(limit, &mut call).await;
         for _ in 0..envelope.call.grace().as_secs() {
             if answer.is_ok() || !self.is_in_touch(to) {

@@ -1,4 +1,5 @@
 use futures::future::{BoxFuture, join_all};
+use protocol::Transport;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -41,12 +42,7 @@ fn former(folders: &[Arc<dyn disk::Disk>; 2]) -> Former {
 }
 
 fn peers(life: Life, former: Former) -> Peers {
-    let link = Arc::new(SlowLink::default());
-    let lanes = Lanes {
-        control: link.clone(),
-        bulk: link.clone(),
-        dating: link,
-    };
+    let lanes = Lanes::shared(Arc::new(SlowLink::default()));
     let addresses = [(2, String::new())].into();
     Peers::new(life, former, addresses, lanes)
 }

@@ -15,6 +15,8 @@ use crate::workers::Workers;
 
 /// How many bytes of summaries may wait or be written at once. A sync of the log waits behind them.
 const WRITING_BYTES: usize = 8 << 20;
+/// Repair may take only this much of that, so no summary queues behind more of it.
+const REPAIR_BYTES: usize = 4 << 20;
 /// A sync takes no further writes once it has this many bytes.
 const BATCH_BYTES: usize = 24 << 20;
 /// Only a replica that recovers fetches this much at once, for entries that may take the reserve.
@@ -31,6 +33,7 @@ pub struct Writer {
     clock: Arc<WallClock>,
     queue: mpsc::UnboundedSender<Write>,
     room: Arc<Semaphore>,
+    repair_room: Semaphore,
 }
 
 struct Write {
@@ -58,6 +61,7 @@ impl Writer {
             clock,
             queue,
             room: Arc::new(Semaphore::new(WRITING_BYTES)),
+            repair_room: Semaphore::new(REPAIR_BYTES),
         });
         if let Some(packs) = packs {
             workers.spawn((writer.clone()).write_batches(disk.clone(), packs.clone(), writes));
@@ -77,6 +81,11 @@ impl Writer {
         destination: Option<Destination>,
     ) -> io::Result<()> {
         let bytes: usize = payloads.iter().map(|it| it.bytes.len()).sum();
+        let repair_bytes = match (purpose, destination) {
+            (Purpose::Summary, None) => bytes.min(REPAIR_BYTES),
+            _ => 0,
+        };
+        let _repair_room = self.repair_room.acquire_many(repair_bytes as u32).await;
         let room = (self.room.clone()).acquire_many_owned(bytes.min(WRITING_BYTES) as u32);
         let (done, outcome) = oneshot::channel();
         _ = self.queue.send(Write {

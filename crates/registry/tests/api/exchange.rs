@@ -52,11 +52,7 @@ impl Exchange {
             disk: Arc::new(SimulatedDisk::new(1)),
             keys: Arc::new(SimulatedDisk::new(2)),
             memory: None,
-            lanes: Lanes {
-                control: lane.clone(),
-                bulk: lane.clone(),
-                dating: lane,
-            },
+            lanes: Lanes::shared(lane),
             clock: Box::new(Timestamp::now),
             revoked: Default::default(),
             boot: 1,

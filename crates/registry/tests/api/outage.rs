@@ -13,7 +13,7 @@ async fn a_replica_that_cannot_serve_holds_most_of_a_crowd_of_areas_until_it_can
     let service = exchange.service();
     let waits = |who: &str| {
         let admission = service.admit(&caller(who), Method::Ping.path());
-        admission.unwrap().turn
+        admission.unwrap().wait
     };
     let crowd = || Vec::from_iter((0..3800).filter_map(|it| waits(&format!("area:a{it}"))));
     assert!(waits("area:a").is_none());
