@@ -27,6 +27,7 @@ class Case:
     small_fleet: int
     large_fleet: int
     bad_input: bool
+    grey: bool
 
     @property
     def areas(self) -> int:
@@ -38,6 +39,8 @@ class Case:
 
     @property
     def drill(self) -> str:
+        if self.grey:
+            return "grey"
         if self.bad_input:
             return "bad-input"
         return "skew" if self.seed % 7 == 0 else "faults"
@@ -85,11 +88,12 @@ def main() -> None:
     parser.add_argument("--large", type=int, default=380, help="areas for every tenth seed")
     parser.add_argument("--jobs", type=int, default=4, help="drills at once")
     parser.add_argument("--bad-input", action="store_true", help="play bad input as well")
+    parser.add_argument("--grey", action="store_true", help="limp and flood, with timely gates")
     args = parser.parse_args()
     flexgate = Flexgate(args.flexgate)
     keep = Path(tempfile.mkdtemp(prefix="flexgate-campaign-"))
     seeds = range(args.seed, args.seed + args.drills)
-    cases = [Case(seed, args.areas, args.large, args.bad_input) for seed in seeds]
+    cases = [Case(seed, args.areas, args.large, args.bad_input, args.grey) for seed in seeds]
     with ThreadPoolExecutor(args.jobs) as pool:
         runs = pool.map(lambda case: run(flexgate, case, args.buses, keep), cases)
         counts = sum(runs, Counter[str]())

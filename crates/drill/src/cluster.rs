@@ -27,7 +27,7 @@ pub struct Cluster {
 /// Where each process dials each replica.
 struct Routes {
     ports: Vec<Port>,
-    /// Empty unless the drill has cuts. Areas that no cut names share the relays under `None`.
+    /// Empty unless the drill has cuts or thin links. Areas that none of those name share the relays under `None`.
     relays: BTreeMap<Option<Node>, Vec<String>>,
     /// For each of an area's two copies: where it listens, and where it dials the other.
     copies: BTreeMap<Node, (Port, SocketAddr)>,
@@ -39,6 +39,7 @@ impl Routes {
         let ports: Vec<_> = ports.collect::<Result<_, _>>()?;
         let cuts = fleet.strikes().filter_map(|(target, blow)| match blow {
             Blow::Cut { from, .. } => Some([target, from]),
+            Blow::Thin(..) => Some([target; 2]),
             _ => None,
         });
         let ends: Vec<_> = cuts.flatten().collect();

@@ -291,13 +291,14 @@ impl Control {
         Ok(())
     }
 
-    /// Waits until no area owes a result.
-    pub async fn results(&self) -> Result<()> {
+    /// Waits until no area but the `excused` owes a result.
+    pub async fn results(&self, excused: &BTreeSet<usize>) -> Result<()> {
         let mut progress = Progress::new("results", self.host.layout.fleet.areas.len());
         let mut overview = self.client.overview().await?;
         loop {
             let areas = &overview.areas;
-            let done = areas.iter().filter(|area| area.results_owed == 0).count();
+            let is_done = |area: &usize| areas[*area].results_owed == 0 || excused.contains(area);
+            let done = (0..areas.len()).filter(is_done).count();
             if done == areas.len() {
                 return Ok(());
             }

@@ -17,6 +17,10 @@ const LONGEST_S: f64 = 7.0 * 24.0 * 3600.0;
 /// The registry refuses a report from beyond the first period, and the drill waits for each.
 const FURTHEST_REPORT_S: f64 = 600.0;
 
+/// A thin link's speed, and a timely gate's margin, unless their rows say otherwise.
+const THIN_MBIT: f64 = 10.0;
+const TIMELY_MARGIN_S: f64 = 2.0;
+
 /// One process of a cluster. Each is numbered from 0, and areas as in [`Fleet::areas`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Node {
@@ -94,6 +98,10 @@ pub enum Blow {
         from: Target,
         lasts: Duration,
     },
+    /// All of a process's traffic shares so many bytes a second, each way, for so long.
+    Thin(f64, Duration),
+    /// The process runs only a small part of the time, for so long.
+    Starve(Duration),
     /// The area's control system makes this mistake for so long.
     Flaw(usize, Flaw, Duration),
     /// The area is down for so long, and this takes its place.
@@ -124,6 +132,9 @@ pub enum Awaited {
     All,
     /// Those that have had no bad input since the last `wait` for healing.
     Unharmed,
+    /// The same, but neither they nor their results may be much later than at the first such gate.
+    /// This is the margin.
+    Timely(Duration),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -222,9 +233,15 @@ fn action(row: Row, fleet: &Fleet) -> Result<Action> {
         ("gate", "") => Ok(Action::Gate(Awaited::None)),
         ("gate", "ready") => Ok(Action::Gate(Awaited::All)),
         ("gate", "unharmed") => Ok(Action::Gate(Awaited::Unharmed)),
-        ("gate", _) => {
-            Err(row.bad_cell("value", "but a gate's is empty or ready, or else unharmed"))
-        }
+        ("gate", _) => match with_figure(value, TIMELY_MARGIN_S) {
+            Some(("timely", margin_s)) => Ok(Action::Gate(Awaited::Timely(
+                Duration::from_secs_f64(margin_s),
+            ))),
+            _ => Err(row.bad_cell(
+                "value",
+                "but a gate's is empty or ready, or else unharmed, timely or timely/SECONDS",
+            )),
+        },
         ("wait", "published") => Ok(Action::Wait(Milestone::Published)),
         ("wait", "results") => Ok(Action::Wait(Milestone::Results)),
         ("wait", "healed") => Ok(Action::Wait(Milestone::Healed)),
@@ -284,6 +301,10 @@ fn strike(row: Row, fleet: &Fleet) -> Result<Action> {
         "cut" => cut(Direction::Both)?,
         "cut-out" => cut(Direction::Out)?,
         "cut-in" => cut(Direction::In)?,
+        "thin" => thin(row)?,
+        "starve" => Blow::Starve(seconds(row, "value")?),
+        "search" => rogue(Rogue::Search)?,
+        "hoard" => rogue(Rogue::Hoard)?,
         "flood" => rogue(Rogue::Flood)?,
         "absurd" => rogue(Rogue::Absurd)?,
         "handover" => Blow::Handover,
@@ -299,10 +320,39 @@ fn strike(row: Row, fleet: &Fleet) -> Result<Action> {
     if blow == Blow::Corrupt && !matches!(target, Target::Leader | Target::Node(Node::Replica(_))) {
         return Err(row.bad_cell("target", "but only a replica has payloads"));
     }
+    if matches!(blow, Blow::Thin(..)) && matches!(target, Target::All) {
+        return Err(row.bad_cell(
+            "target",
+            "but a thin link is one process's or one machine's",
+        ));
+    }
     if blow == Blow::Handover && !matches!(target, Target::Machine(..)) {
         return Err(row.bad_cell("target", "but must be OPERATOR@1 or OPERATOR@2"));
     }
     Ok(Action::Strike { target, blow })
+}
+
+fn thin(row: Row) -> Result<Blow> {
+    let blow = with_figure(row.text("value"), THIN_MBIT).and_then(|(lasts_s, mbit)| {
+        let lasts_s = lasts_s
+            .parse()
+            .ok()
+            .filter(|it| (0.0..=LONGEST_S).contains(it))?;
+        Some(Blow::Thin(
+            mbit * 1e6 / 8.0,
+            Duration::from_secs_f64(lasts_s),
+        ))
+    });
+    blow.ok_or_else(|| row.bad_cell("value", "but must be SECONDS or SECONDS/MBIT"))
+}
+
+/// Splits `TEXT/FIGURE`, whose figure is positive and may be left out.
+fn with_figure(value: &str, usual: f64) -> Option<(&str, f64)> {
+    let Some((text, figure)) = value.split_once('/') else {
+        return Some((value, usual));
+    };
+    let figure = figure.parse().ok();
+    Some((text, figure.filter(|it| (0.001..=LONGEST_S).contains(it))?))
 }
 
 fn switch(row: Row, fleet: &Fleet) -> Result<Switch> {

@@ -7,20 +7,27 @@ use anyhow::Result;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use protocol::{Client, Health};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::events::{Blow, Damage, Direction, Fault, Node, Target};
 use crate::host::Host;
 use crate::layout::CLOCK;
-use crate::links::{Flow, Links};
+use crate::links::{Flow, Links, Narrow};
 use crate::plant::Plant;
 use crate::probes::Probes;
+use crate::rogue::Rogue;
 use crate::stores::Stores;
 use crate::{POLL, files};
 
 /// How long `leader` or `active-scheduler` waits for there to be one, before it takes the first.
 const ELECTION_LIMIT: Duration = Duration::from_secs(5);
+
+/// A starved process runs for the first of these, and then stands still for the second.
+const STARVED: [Duration; 2] = [Duration::from_millis(3), Duration::from_millis(97)];
+/// A hoarder's replies come at this many bytes a second, which only just keeps its connections.
+const HOARDERS_LINK: f64 = 50e3;
 
 pub struct Faults {
     pub host: Arc<Host>,
@@ -65,6 +72,25 @@ impl Faults {
                     .flat_map(|&from| others.iter().map(move |&to| Flow { from, to }));
                 Some((lasts, self.cut(out, direction)))
             }
+            Blow::Thin(bytes_a_second, lasts) => {
+                let out = ends.iter().map(|&from| Flow { from, to: None });
+                let ways = [out.clone().collect(), out.map(Flow::reversed).collect()];
+                let narrows = ways.map(|flows| self.links.thin(flows, bytes_a_second));
+                let heal = async move {
+                    drop(narrows);
+                    Ok(())
+                };
+                Some((lasts, heal.boxed()))
+            }
+            Blow::Starve(lasts) => {
+                let (end, ended) = oneshot::channel::<()>();
+                let starving = tokio::spawn(starve(self.host.clone(), nodes, ended));
+                let heal = async move {
+                    drop(end);
+                    starving.await?
+                };
+                Some((lasts, heal.boxed()))
+            }
             Blow::Handover => {
                 let host = self.host.clone();
                 Some((
@@ -87,12 +113,17 @@ impl Faults {
                     Fault::Kill(Damage::None),
                 );
                 host.begin(down, &nodes).await?;
+                let (replicas, narrow) = match rogue {
+                    Rogue::Hoard => self.behind_a_slow_downlink().await?,
+                    _ => (self.replicas.clone(), None),
+                };
                 let client =
-                    Client::connect(&layout.acting_as(layout.folder(nodes[0]), &self.replicas))?;
+                    Client::connect(&layout.acting_as(layout.folder(nodes[0]), &replicas))?;
                 let mut running = JoinSet::new();
                 running.spawn(rogue.run(client, hit.clone(), area));
                 let heal = async move {
                     running.shutdown().await;
+                    drop(narrow);
                     host.end(down, &nodes).await
                 };
                 Some((lasts, heal.boxed()))
@@ -110,6 +141,22 @@ impl Faults {
             }
         };
         Ok(Strike { hit, heal })
+    }
+
+    /// An address for each replica, and the link that their replies share.
+    async fn behind_a_slow_downlink(&self) -> Result<(Vec<String>, Option<Arc<Narrow>>)> {
+        let (links, mut addresses) = (Links::default(), Vec::new());
+        let out = Flow {
+            from: None,
+            to: Some(Node::Replica(0)),
+        };
+        for replica in &self.replicas {
+            addresses.push(links.relay(out, replica.parse()?).await?.to_string());
+        }
+        Ok((
+            addresses,
+            Some(links.thin(vec![out.reversed()], HOARDERS_LINK)),
+        ))
     }
 
     /// Its name and its processes, as [`Self::resolve`] gives them.
@@ -185,4 +232,14 @@ impl Faults {
             _ => None,
         }
     }
+}
+
+async fn starve(host: Arc<Host>, nodes: Vec<Node>, mut ended: oneshot::Receiver<()>) -> Result<()> {
+    let [runs, stands] = STARVED;
+    while timeout(runs, &mut ended).await.is_err() {
+        host.begin(Fault::Pause, &nodes).await?;
+        sleep(stands).await;
+        host.end(Fault::Pause, &nodes).await?;
+    }
+    Ok(())
 }

@@ -155,7 +155,7 @@ impl Fleet {
     /// Whether it has gates, and each waits for the full summaries.
     pub fn gates_wait(&self) -> bool {
         let mut gates = self.events.iter().filter_map(|event| match event.action {
-            Action::Gate(awaited) => Some(awaited != Awaited::None),
+            Action::Gate(awaited) => Some(matches!(awaited, Awaited::All | Awaited::Unharmed)),
             _ => None,
         });
         gates.next() == Some(true) && gates.all(|waits| waits)

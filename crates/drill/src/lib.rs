@@ -36,6 +36,7 @@ mod spread;
 mod stores;
 mod supplies;
 mod takeovers;
+mod timely;
 mod timing;
 mod up;
 

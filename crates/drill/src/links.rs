@@ -1,18 +1,26 @@
-//! Loopback ports, and the relays that let a drill cut traffic without privileges.
+//! Loopback ports, and the relays that let a drill cut or slow traffic without privileges.
 //!
 //! A cut link stops moving bytes and says nothing: no reset, no refusal, no end of stream. When it
-//! heals, what was held arrives late, as it would once TCP retransmitted it.
+//! heals, what was held arrives late, as it would once TCP retransmitted it. A thin link passes each
+//! connection's bytes in turn, a little at a time.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use crate::events::Node;
 
+/// How much of one connection's bytes a thin link passes at a time.
+const PIECE_BYTES: usize = 8 << 10;
+/// A sleep ends about this late, which must not slow a thin link further.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
 const ANY_PORT: (Ipv4Addr, u16) = (Ipv4Addr::LOCALHOST, 0);
 
 /// A port that no other program is given, even while the process that listens on it is down.
@@ -57,17 +65,52 @@ impl Flow {
     }
 }
 
-/// The cuts in force. The same one may be listed twice.
 #[derive(Clone, Default)]
-pub struct Links(watch::Sender<Vec<Flow>>);
+pub struct Links {
+    /// The same one may be listed twice.
+    cuts: watch::Sender<Vec<Flow>>,
+    narrows: Arc<Mutex<Vec<Weak<Narrow>>>>,
+}
+
+/// One direction of a thin link. It widens again when this is dropped.
+pub struct Narrow {
+    flows: Vec<Flow>,
+    bytes_a_second: f64,
+    free_at: Mutex<Instant>,
+}
 
 impl Links {
+    /// Makes these flows share a link.
+    pub fn thin(&self, flows: Vec<Flow>, bytes_a_second: f64) -> Arc<Narrow> {
+        let narrow = Arc::new(Narrow {
+            flows,
+            bytes_a_second,
+            free_at: Instant::now().into(),
+        });
+        (self.narrows.lock().expect("no holder panics")).push(Arc::downgrade(&narrow));
+        narrow
+    }
+
+    /// Books so many bytes on each thin link that they cross, and says when they are through.
+    fn book(&self, link: Flow, bytes: usize) -> Option<Instant> {
+        let narrows = self.narrows.lock().expect("no holder panics");
+        let crossed = (narrows.iter().filter_map(Weak::upgrade))
+            .filter(|it| it.flows.iter().any(|flow| flow.covers(link)));
+        let through = crossed.map(|narrow| {
+            let mut free_at = narrow.free_at.lock().expect("no holder panics");
+            let takes = Duration::from_secs_f64(bytes as f64 / narrow.bytes_a_second);
+            *free_at = (*free_at).max(Instant::now() - TIMER_SLACK) + takes;
+            *free_at
+        });
+        through.max()
+    }
+
     pub fn cut(&self, flow: Flow) {
-        self.0.send_modify(|cuts| cuts.push(flow));
+        self.cuts.send_modify(|cuts| cuts.push(flow));
     }
 
     pub fn heal(&self, flow: Flow) {
-        self.0.send_modify(|cuts| {
+        self.cuts.send_modify(|cuts| {
             if let Some(index) = cuts.iter().position(|cut| *cut == flow) {
                 cuts.swap_remove(index);
             }
@@ -94,7 +137,7 @@ impl Links {
     }
 
     async fn open(&self, link: Flow) {
-        let mut cuts = self.0.subscribe();
+        let mut cuts = self.cuts.subscribe();
         // This holds a sender, so the channel can't close.
         let _ = (cuts.wait_for(|cuts| !cuts.iter().any(|cut| cut.covers(link)))).await;
     }
@@ -119,7 +162,11 @@ impl Links {
     async fn pump(&self, mut from: OwnedReadHalf, mut to: OwnedWriteHalf, link: Flow) {
         let mut buffer = vec![0; 32 * 1024];
         loop {
-            let length = from.read(&mut buffer).await.unwrap_or(0);
+            let most = self.book(link, 0).map_or(buffer.len(), |_| PIECE_BYTES);
+            let length = from.read(&mut buffer[..most]).await.unwrap_or(0);
+            if let Some(through) = self.book(link, length) {
+                sleep_until(through).await;
+            }
             self.open(link).await;
             if length == 0 || to.write_all(&buffer[..length]).await.is_err() {
                 return;
@@ -171,6 +218,23 @@ mod tests {
         let mut late = Vec::new();
         server.read_to_end(&mut late).await.unwrap();
         assert_eq!(late, [1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connections_share_a_thin_link_until_it_is_dropped() {
+        let (links, began) = (Links::default(), Instant::now() - TIMER_SLACK);
+        let narrow = links.thin(vec![Flow { to: None, ..LINK }], 1000.0);
+        let other = Flow {
+            to: Some(Node::Replica(1)),
+            ..LINK
+        };
+        let seconds = |flow| (links.book(flow, 2000)).map(|it| (it - began).as_secs());
+        assert_eq!(
+            [LINK, other, LINK.reversed()].map(seconds),
+            [Some(2), Some(4), None]
+        );
+        drop(narrow);
+        assert_eq!(seconds(LINK), None);
     }
 
     #[tokio::test]

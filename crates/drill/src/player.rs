@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, ready};
 use protocol::History;
 use serde_json::json;
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::Options;
@@ -27,6 +27,7 @@ use crate::plant::{self, Plant};
 use crate::probes::Probes;
 use crate::replay::Replay;
 use crate::stores::Stores;
+use crate::timely::Standard;
 
 /// How long past its time a switch or an immediate gate holds back the rows after it. That keeps
 /// rows with equal times in order, without stopping the drill when the registry is down.
@@ -42,6 +43,7 @@ pub struct Stage {
     pub patience: Patience,
     pub replay: Mutex<Replay>,
     deliveries: Mutex<Deliveries>,
+    standard: Standard,
 }
 
 impl Stage {
@@ -75,6 +77,7 @@ impl Stage {
                 probes,
             },
             deliveries: Mutex::default(),
+            standard: Standard::default(),
             patience: Patience::new(options.patience),
         })
     }
@@ -256,22 +259,30 @@ impl Player {
             let healed = self.heals.iter().filter(|(end, _)| *end <= due);
             before.extend(healed.map(|(_, healed)| healed.clone()));
         }
-        let stage = self.stage.clone();
+        let margin = match awaited {
+            Awaited::Timely(margin) => Some(margin),
+            _ => None,
+        };
+        let (stage, (closing, closed_at)) = (self.stage.clone(), oneshot::channel());
         let closed = self.spawn(async move {
             let Stage {
                 control, patience, ..
             } = &*stage;
             join_all(before).await;
             let excused = match awaited {
-                Awaited::Unharmed => Some(stage.replay.lock().await.misled()),
+                Awaited::Unharmed | Awaited::Timely(_) => Some(stage.replay.lock().await.misled()),
                 _ => None,
             };
+            let (began, left_out) = (Instant::now(), excused.clone().unwrap_or_default());
             if ready {
-                control
-                    .ready(patience.limit, &excused.clone().unwrap_or_default())
-                    .await?;
+                let limit = margin.and_then(|it| stage.standard.longest_wait(it));
+                (control.ready(limit.unwrap_or(patience.limit), &left_out)).await?;
+            }
+            if margin.is_some() {
+                stage.standard.note_wait(began.elapsed());
             }
             stage.replay.lock().await.note_gate(cycle, excused);
+            _ = closing.send((Instant::now(), left_out));
             let close = async {
                 if !stage.deliveries.lock().await.is_empty() {
                     let version = control.client.inputs().await?.version;
@@ -287,6 +298,13 @@ impl Player {
             let published = stage.control.published(cycle);
             stage.patience.wait("a schedule", published).await?;
             tracing::info!("cycle {cycle} is published");
+            if let Some(margin) = margin {
+                let (closed_at, excused) = closed_at.await?;
+                let results = stage.control.results(&excused);
+                stage.patience.wait("the results", results).await?;
+                let late = stage.standard.judge(cycle, closed_at.elapsed(), margin);
+                stage.replay.lock().await.findings.late_gates.extend(late);
+            }
             Ok(())
         });
         self.gate = (cycle, published);
@@ -309,7 +327,9 @@ impl Player {
         } = &*self.stage;
         self.gate.1.clone().await;
         if milestone >= Milestone::Results {
-            patience.wait("the results", control.results()).await?;
+            patience
+                .wait("the results", control.results(&Default::default()))
+                .await?;
         }
         if milestone == Milestone::Results {
             control.followed().await?;

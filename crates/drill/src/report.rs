@@ -136,8 +136,8 @@ impl Report {
         files::replace(&folder.0.join("report.json"), json)
     }
 
-    /// Fails if a promise was broken, an area misled its devices, bad input did harm, or the
-    /// drill stalled. A grid's violation may be unavoidable, so it is only shown.
+    /// Fails if a promise was broken, an area misled its devices, bad input did harm, a timely
+    /// gate was late, or the drill stalled. A grid's violation may be unavoidable, so it is only shown.
     pub fn verdict(&self) -> Result<()> {
         if let Some(cause) = &self.stalled {
             bail!("the drill stalled: {cause}");
@@ -154,6 +154,10 @@ impl Report {
         ensure!(
             self.findings.wrong_inputs.is_empty(),
             "a scheduler had the wrong inputs"
+        );
+        ensure!(
+            self.findings.late_gates.is_empty(),
+            "a timely gate was late"
         );
         Ok(())
     }
@@ -213,12 +217,14 @@ impl fmt::Display for Report {
             wrong_outputs,
             harm_from_bad_input,
             wrong_inputs,
+            late_gates,
         } = &self.findings;
         for found in [
             &self.violations,
             wrong_outputs,
             harm_from_bad_input,
             wrong_inputs,
+            late_gates,
             &self.grid_violations,
         ] {
             (found.iter().take(VIOLATIONS_SHOWN)).try_for_each(|line| writeln!(f, "{line}"))?;

@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use jiff::SignedDuration;
 use ledger::{AreaView, Fallback, Stamp};
-use protocol::calls::Upload;
-use protocol::{Client, Session, Submission};
+use protocol::calls::{Call, Fetch, ListEvents, MAX_FETCH, Upload};
+use protocol::{Client, Session, Span, Submission};
 use summary::{Facets, Link, PERIOD, Summary};
 use tokio::time::sleep;
 
@@ -18,6 +18,8 @@ const BREATH: Duration = Duration::from_millis(5);
 const BETWEEN_ABSURDITIES: Duration = Duration::from_millis(300);
 /// About the most that the registry takes in a period.
 const FACETS: usize = 500;
+/// At each replica. It is within an area's limit.
+const READS_AT_ONCE: usize = 12;
 const LINKS_PER_PERIOD: usize = 19;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +28,10 @@ pub enum Rogue {
     Flood,
     /// It sends each kind of nonsense in turn.
     Absurd,
+    /// It searches its own history at every replica, many times at once, with no pause.
+    Search,
+    /// It does the same with fetches of its own summary. Whoever runs it gives it a slow downlink.
+    Hoard,
 }
 
 impl Rogue {
@@ -44,6 +50,15 @@ impl Rogue {
         let session = client.start(area).await?;
         let last = client.view(area).await?.status.last_version;
         let last = last.context("it has no summary to start from")?;
+        let (span, digests) = (Span::ALL, vec![last.digest; MAX_FETCH]);
+        match self {
+            Self::Search => {
+                let area = Some(area.to_owned());
+                return keep_reading(client, ListEvents { span, area }).await;
+            }
+            Self::Hoard => return keep_reading(client, Fetch { digests }).await,
+            Self::Flood | Self::Absurd => {}
+        }
         let real = Summary::decode(&client.fetch(&[last.digest]).await?[0])?;
         for (version, turn) in (last.number + 1..).zip(first..) {
             let view = client.view(area).await?;
@@ -64,11 +79,27 @@ impl Rogue {
             };
             match self {
                 Self::Flood => flood(client, &session, &view, summary, submission).await,
-                Self::Absurd => absurdity(&session, &view, turn, summary, submission).await,
+                _ => absurdity(&session, &view, turn, summary, submission).await,
             }
         }
         Ok(())
     }
+}
+
+/// Never returns.
+async fn keep_reading(client: &Client, call: impl Call + Clone) -> Result<()> {
+    let (replicas, call) = (client.addresses(), &call);
+    let readers = replicas.iter().cycle().take(READS_AT_ONCE * replicas.len());
+    let readers = readers.map(|replica| async move {
+        loop {
+            drop(tokio::join!(
+                client.call_at(replica, call.clone()),
+                sleep(BREATH)
+            ));
+        }
+    });
+    join_all(readers.collect::<Vec<_>>()).await;
+    Ok(())
 }
 
 fn with_payload(summary: &Summary, submission: Submission) -> Submission {

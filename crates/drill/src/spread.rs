@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::deliveries::Deliveries;
 use crate::drill::take_notes;
 use crate::enrolment::Enrolment;
-use crate::events::{Action, Milestone, Node, Target};
+use crate::events::{Action, Awaited, Milestone, Node, Target};
 use crate::fleet::Fleet;
 use crate::host::{Host, Interrupted};
 use crate::layout::{self, Addresses, Layout};
@@ -41,6 +41,7 @@ impl Spread {
                     event.action,
                     Action::Strike { .. }
                         | Action::Wait(_)
+                        | Action::Gate(Awaited::Timely(_))
                         | Action::AwaitShipped
                         | Action::Harm(..)
                         | Action::AwaitMoved

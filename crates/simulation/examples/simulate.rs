@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use flexgate_simulation::{
-    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_documents,
+    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_documents, simulate_grey,
     simulate_horizon, simulate_hung, simulate_orders, simulate_pair, simulate_pieces,
     simulate_plant, simulate_rough,
 };
@@ -48,6 +48,9 @@ struct Args {
     /// Publish in pieces, with further faults in the middle of that
     #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant", "horizon", "documents"])]
     pieces: bool,
+    /// Play thin links, starved processes, floods and slow readers as well, and then demand timely gates
+    #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant", "horizon", "documents", "pieces"])]
+    grey: bool,
 }
 
 fn main() -> ExitCode {
@@ -64,10 +67,12 @@ fn main() -> ExitCode {
         horizon,
         documents,
         pieces,
+        grey,
     } = Args::parse();
     let simulate = match (bad_input, orders) {
         (true, _) => simulate_bad_input,
         (_, true) => simulate_orders,
+        _ if grey => simulate_grey,
         _ if deliveries => simulate_deliveries,
         _ if documents => |seed| simulate_documents(seed).0,
         _ if hung && standby => |seed| simulate_hung(seed, 2).0,

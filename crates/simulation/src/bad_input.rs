@@ -13,7 +13,7 @@ use crate::site::Misreading;
 use crate::{Loss, World};
 
 const BYSTANDER: &str = "a3";
-const ROGUE: &str = "a4";
+pub const ROGUE: &str = "a4";
 const TIE: (&str, [&str; 2]) = ("t1", ["a1", "a2"]);
 const MISLED: [&str; 3] = ["a1", "a2", ROGUE];
 const LIMIT: Duration = Duration::from_secs(60);
@@ -132,7 +132,7 @@ impl BadInput {
     }
 }
 
-fn set_rogue(world: &mut World, rogue: Option<Rogue>) {
+pub fn set_rogue(world: &mut World, rogue: Option<Rogue>) {
     if std::mem::replace(&mut world.sites[ROGUE].plant().rogue, rogue) != rogue {
         world.kill(ROGUE, Loss::Unsynced);
         world.start(ROGUE);

@@ -9,6 +9,7 @@ mod bad_input;
 mod conductor;
 mod deliveries;
 mod faults;
+mod grey;
 mod network;
 mod orders;
 mod plant;
@@ -26,7 +27,7 @@ use rand::Rng;
 
 pub use plant::{simulate_documents, simulate_hung, simulate_pair, simulate_plant, simulate_rough};
 pub use verdict::Verdict;
-pub use world::{Loss, World};
+pub use world::{Limp, Loss, World};
 
 use bad_input::BadInput;
 use deliveries::Deliveries;
@@ -71,6 +72,11 @@ pub fn simulate_pieces(seed: u64) -> Verdict {
     run_with(seed, extra, true)
 }
 
+/// The same with machines that limp and an area that is greedy. By themselves, those may delay no gate.
+pub fn simulate_grey(seed: u64) -> Verdict {
+    run(seed, Extra::Grey)
+}
+
 #[derive(PartialEq)]
 enum Extra {
     Nothing,
@@ -78,6 +84,7 @@ enum Extra {
     Orders,
     Deliveries,
     Horizon,
+    Grey,
 }
 
 fn run(seed: u64, extra: Extra) -> Verdict {
@@ -112,13 +119,22 @@ fn run_with(seed: u64, extra: Extra, is_in_pieces: bool) -> Verdict {
         if extra == Extra::Horizon {
             world.trouble_stores();
         }
+        if extra == Extra::Grey {
+            grey::play(&mut world);
+        }
         let pause = Duration::from_millis(world.random.random_range(10..100));
         match is_in_pieces {
             true => faults.ambush(&mut world, pause),
             false => world.run_for(pause),
         }
     }
+    if extra == Extra::Grey {
+        grey::heal(&mut world);
+    }
     faults.heal(&mut world);
+    if extra == Extra::Grey {
+        grey::demand_timely_gates(&mut world);
+    }
     if let Some(bad_input) = bad_input {
         bad_input.heal(&mut world);
     }

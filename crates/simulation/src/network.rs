@@ -1,4 +1,4 @@
-//! The simulated network. It delays, reorders and loses calls and replies, and can be cut.
+//! The simulated network. It delays, reorders and loses calls and replies, and can be cut or thinned.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
@@ -16,6 +16,11 @@ use tokio::task::AbortHandle;
 
 /// How long a connection takes to notice that it has gone silent.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
+
+/// A message no longer than this slips between the packets of others.
+const PACKET_BYTES: usize = 1400;
+/// It waits only for what a router holds.
+const ROUTER_QUEUE: Duration = Duration::from_millis(50);
 
 type Reply = Result<Bytes, Error>;
 
@@ -42,6 +47,13 @@ struct Call {
     handler: Option<AbortHandle>,
 }
 
+/// One machine's link, each way.
+struct ThinLink {
+    bytes_a_second: f64,
+    /// When each message that is crossing will be through, outwards and inwards.
+    crossing: [Vec<Duration>; 2],
+}
+
 pub struct Network {
     pub now: Duration,
     /// The pairs between which nothing passes, from the first to the second.
@@ -53,6 +65,7 @@ pub struct Network {
     pub mishaps: f64,
     /// The share of the requests that meet a cut which arrive once it heals, as TCP's do.
     pub outlasting: f64,
+    thin: BTreeMap<String, ThinLink>,
     held: Vec<Arrival>,
     random: ChaCha8Rng,
     sequence: u64,
@@ -72,6 +85,7 @@ impl SharedNetwork {
             max_latency: Duration::from_millis(2),
             mishaps: 0.0,
             outlasting: 0.0,
+            thin: BTreeMap::new(),
             held: Vec::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
             sequence: 0,
@@ -99,6 +113,41 @@ impl Network {
     /// A time that orders everything that happens, even within one tick.
     pub fn stamp_ns(&mut self) -> u64 {
         self.now.as_nanos() as u64 + self.next()
+    }
+
+    pub fn set_thin(&mut self, machine: &str, bytes_a_second: Option<f64>) {
+        self.thin.remove(machine);
+        let link = bytes_a_second.map(|bytes_a_second| ThinLink {
+            bytes_a_second,
+            crossing: Default::default(),
+        });
+        self.thin.extend(link.map(|it| (machine.into(), it)));
+    }
+
+    /// How long a message takes over the thin links at the ends of its route. It shares each with those
+    /// that are crossing as it sets out.
+    fn cross(&mut self, route: &(String, String), bytes: usize) -> Duration {
+        let mut delay = Duration::ZERO;
+        for (way, machine) in [&route.0, &route.1].into_iter().enumerate() {
+            let Some(link) = self.thin.get_mut(machine) else {
+                continue;
+            };
+            let alone = Duration::from_secs_f64(bytes as f64 / link.bytes_a_second);
+            let crossing = &mut link.crossing[way];
+            crossing.retain(|&through| through > self.now);
+            if bytes <= PACKET_BYTES {
+                delay += alone + ROUTER_QUEUE * u32::from(!crossing.is_empty());
+            } else {
+                delay += alone * (1 + crossing.len() as u32);
+                crossing.push(self.now + delay);
+            }
+        }
+        delay
+    }
+
+    /// Whether a call's reply has yet to be read, at the far end of a thin link.
+    pub fn is_unread(&self, call: u64) -> bool {
+        (self.calls.get(&call)).is_some_and(|it| self.thin.contains_key(&it.from))
     }
 
     /// Passes on the replies that are due, and returns the requests that are.
@@ -170,6 +219,11 @@ impl Network {
 
     fn send(&mut self, call: u64, route: (String, String), mut packet: Packet) {
         let mut delay = self.max_latency.mul_f64(self.random.random());
+        let bytes = match &packet {
+            Packet::Request(arrival) => arrival.body.len(),
+            Packet::Reply(_, reply) => reply.as_ref().map_or(0, Bytes::len),
+        };
+        delay += self.cross(&route, bytes);
         let is_blocked = matches!(packet, Packet::Request(_)) && self.blocked.contains(&route);
         let is_cut = is_blocked || self.cuts.contains(&route);
         if is_cut || self.random.random_bool(self.mishaps) {

@@ -52,6 +52,15 @@ pub enum Loss {
     Process,
 }
 
+/// How a machine is up, but slow.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Limp {
+    /// Its link carries so many bytes a second, each way.
+    Thin(f64),
+    /// Its process runs for one tick in so many.
+    Starved(u128),
+}
+
 pub(crate) struct Machine {
     pub role: Role,
     pub disk: Arc<SimulatedDisk>,
@@ -125,6 +134,7 @@ pub struct World {
     pub clients_list: Option<Vec<String>>,
     pub(crate) network: SharedNetwork,
     pub(crate) machines: BTreeMap<String, Machine>,
+    pub(crate) limps: BTreeMap<String, Limp>,
     pub(crate) sites: BTreeMap<String, BoxSite>,
     /// The founding replicas are 1 to this. The next is a spare, which starts only when told to.
     pub(crate) replicas: u64,
@@ -157,6 +167,7 @@ impl World {
         Self {
             machines: roles.map(machine).collect(),
             network: SharedNetwork::new(random.random()),
+            limps: BTreeMap::new(),
             sites: AREAS.map(|area| (area.into(), BoxSite::new(area))).into(),
             replicas,
             conductor: Process::new("conductor", random.random(), Duration::ZERO),
@@ -373,6 +384,16 @@ impl World {
         }
     }
 
+    pub fn set_limp(&mut self, name: &str, limp: Option<Limp>) {
+        let bytes_a_second = match limp {
+            Some(Limp::Thin(bytes_a_second)) => Some(bytes_a_second),
+            _ => None,
+        };
+        self.network.lock().set_thin(name, bytes_a_second);
+        self.limps.remove(name);
+        self.limps.extend(limp.map(|it| (name.into(), it)));
+    }
+
     /// Sets a replica's time of day this far ahead of the true one.
     pub fn set_skew(&mut self, name: &str, skew: SignedDuration) {
         let own = self.machines[name].skew.lock();
@@ -506,7 +527,10 @@ impl World {
         let _span = tracing::error_span!("at", ?now).entered();
         let mut stopped = Vec::new();
         for (name, machine) in &mut self.machines {
-            if let Some(running) = machine.running.as_mut().filter(|it| !it.paused) {
+            let tick = now.as_millis() / TICK.as_millis();
+            let is_starved = matches!(self.limps.get(name), Some(&Limp::Starved(of)) if !tick.is_multiple_of(of));
+            if let Some(running) = (machine.running.as_mut()).filter(|it| !it.paused && !is_starved)
+            {
                 running.process.step(now);
                 stopped.extend(result_of(&mut running.main).map(|cause| (name.clone(), cause)));
             }
@@ -550,7 +574,7 @@ impl World {
             let is_paused = it.running.as_ref().is_some_and(|it| it.paused);
             it.role == Role::Replica && (is_paused || *name != replica_name(it.number))
         };
-        if !(network.cuts.is_empty() && network.blocked.is_empty())
+        if !(network.cuts.is_empty() && network.blocked.is_empty() && self.limps.is_empty())
             || self.machines.iter().any(is_unwell)
         {
             self.unrest_at = now;
@@ -594,11 +618,19 @@ impl World {
         let (server, network) = (running.server.clone(), self.network.clone());
         let handler = running.process.spawn(async move {
             let (_, front) = server.get().expect("it was checked on arrival");
-            let reply = match (front.check(&expected)).and_then(|()| front.admit(&caller, method)) {
-                Ok(_admission) => front.handle(&caller, method, body).await,
-                Err(error) => Err(error),
+            let answer = async {
+                front.check(&expected)?;
+                let admission = front.admit(&caller, method)?;
+                let (reply, held) = front.handle_holding(&caller, method, body).await?;
+                Ok((reply, (admission, held)))
             };
-            network.lock().reply(call, reply);
+            let answer: Result<_, Error> = answer.await;
+            let reply = answer.as_ref().map(|it| it.0.clone());
+            network.lock().reply(call, reply.map_err(Error::clone));
+            // A reply keeps its place and its memory until it has been read.
+            while network.lock().is_unread(call) {
+                tokio::time::sleep(10 * TICK).await;
+            }
         });
         self.network.lock().handled_by(call, handler.abort_handle());
     }

@@ -1,8 +1,9 @@
 //! Random runs: the shipping code keeps every promise.
 
 use flexgate_simulation::{
-    simulate, simulate_bad_input, simulate_deliveries, simulate_documents, simulate_horizon,
-    simulate_hung, simulate_orders, simulate_pair, simulate_pieces, simulate_plant, simulate_rough,
+    simulate, simulate_bad_input, simulate_deliveries, simulate_documents, simulate_grey,
+    simulate_horizon, simulate_hung, simulate_orders, simulate_pair, simulate_pieces,
+    simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
 
@@ -21,6 +22,14 @@ fn bad_input_beside_faults_harms_only_those_that_get_it() {
         let verdict = simulate_bad_input(seed);
         assert!(verdict.is_clean(), "seed {seed}: {verdict}");
         assert!(verdict.schedules >= 5 && verdict.history.contains("refused"));
+    });
+}
+
+#[test]
+fn one_machine_that_limps_and_a_greedy_area_delay_no_gate() {
+    (0..16).into_par_iter().for_each(|seed| {
+        let verdict = simulate_grey(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
     });
 }
 

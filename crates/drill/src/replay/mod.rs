@@ -41,6 +41,8 @@ pub struct Findings {
     pub harm_from_bad_input: Vec<String>,
     /// Deliveries to a scheduler that were undone, or that a schedule left out.
     pub wrong_inputs: Vec<String>,
+    /// Timely gates whose results were late.
+    pub late_gates: Vec<String>,
 }
 
 /// What has happened since the last check.

@@ -69,6 +69,8 @@ enum Drill {
     Faults,
     /// Wrong readings, misdated switches and rogue areas, together with faults
     BadInput,
+    /// Thin links, starved servers, floods and slow readers, under which gates must be timely
+    Grey,
 }
 
 fn bus_range(text: &str) -> Result<RangeInclusive<usize>, std::num::ParseIntError> {
@@ -135,6 +137,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Drill::HeavyTails => events::heavy_tails(&fleet),
         Drill::Churn => events::churn(&fleet),
         Drill::Skew => events::skew(&fleet),
+        Drill::Grey => events::grey(&fleet, replicas.into()),
         Drill::BadInput => events::bad_input(&fleet, replicas.into()),
         Drill::Faults => events::faults(&fleet, replicas.into()),
     };

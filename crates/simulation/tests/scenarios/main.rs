@@ -9,6 +9,7 @@ mod former_members;
 mod horizon;
 mod lasting;
 mod late;
+mod limping;
 mod members;
 mod payloads;
 mod polls;

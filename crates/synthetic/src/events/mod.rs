@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod faults;
+mod grey;
 mod skew;
 mod storms;
 
@@ -13,6 +14,7 @@ use rand::seq::index::sample;
 
 pub use bad_input::bad_input;
 pub use faults::faults;
+pub use grey::grey;
 pub use skew::skew;
 pub use storms::{churn, day, heavy_tails, storm, stragglers};
 

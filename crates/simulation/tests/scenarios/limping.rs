@@ -1,0 +1,75 @@
+//! A replica is up, but its link is thin or its process is starved.
+
+use std::time::Duration;
+
+use flexgate_simulation::{Limp, World};
+
+use crate::{LONG, REPLICAS, assert_clean, serves_within, world};
+
+/// 10 Mbit/s, and 4% of the time.
+const LIMPS: [Limp; 2] = [Limp::Thin(1.25e6), Limp::Starved(25)];
+const NOTICED_WITHIN: Duration = Duration::from_secs(5);
+
+fn serving(world: &World, names: &[&str]) -> Vec<bool> {
+    let serves = |name: &&str| world.health(name).is_some_and(|it| it.serving);
+    names.iter().map(serves).collect()
+}
+
+#[test]
+fn a_leader_that_limps_hands_over_once_and_stops_serving_until_it_is_well() {
+    for (seed, limp) in (0..8).zip(LIMPS.into_iter().cycle()) {
+        let replicas = &REPLICAS[..if seed < 4 { 3 } else { 5 }];
+        let mut world = world(seed, replicas.len() as u64);
+        let first = world.leader().unwrap();
+        world.set_limp(&first, Some(limp));
+        world.run_for(NOTICED_WITHIN);
+        let heir = world.leader().unwrap();
+        assert_ne!(heir, first, "seed {seed}");
+        let expected = Vec::from_iter(replicas.iter().map(|it| *it != first));
+        let flaps = |it: &World| serving(it, replicas) != expected || it.leader().unwrap() != heir;
+        assert_eq!(
+            world.run_until(LONG, |it| flaps(it).then(|| it.now())),
+            None,
+            "seed {seed}"
+        );
+        world.set_limp(&first, None);
+        assert!(serves_within(&mut world, &first, LONG));
+        assert_clean(world);
+    }
+}
+
+#[test]
+fn none_limps_if_all_or_most_are_as_slow() {
+    for (seed, limp) in (0..4).zip(LIMPS.into_iter().cycle()) {
+        let mut world = world(seed, 3);
+        let leader = world.leader().unwrap();
+        let spared = (REPLICAS.iter()).find(|it| seed >= 2 && **it != leader);
+        for name in REPLICAS[..3].iter().filter(|it| Some(*it) != spared) {
+            world.set_limp(name, Some(limp));
+        }
+        let flaps = |it: &World| {
+            serving(it, &REPLICAS[..3]).contains(&false) || it.leader().unwrap() != leader
+        };
+        assert_eq!(
+            world.run_until(2 * LONG, |it| flaps(it).then(|| it.now())),
+            None,
+            "seed {seed}"
+        );
+        REPLICAS[..3].iter().for_each(|it| world.set_limp(it, None));
+        assert_clean(world);
+    }
+}
+
+#[test]
+fn a_replica_that_the_majority_needs_serves_though_it_limps() {
+    let mut world = world(1, 3);
+    world.set_limp(REPLICAS[0], Some(LIMPS[0]));
+    world.run_for(NOTICED_WITHIN);
+    assert_eq!(serving(&world, &REPLICAS[..3]), [false, true, true]);
+    world.set_cut(REPLICAS[1], true);
+    assert!(serves_within(&mut world, REPLICAS[0], LONG));
+    world.run_cycle().unwrap();
+    world.set_cut(REPLICAS[1], false);
+    world.set_limp(REPLICAS[0], None);
+    assert_clean(world);
+}
