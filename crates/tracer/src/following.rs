@@ -45,6 +45,15 @@ pub fn sites(day: &Day, nodes: &Nodes, sections: &[Section], members: &[usize]) 
     Vec::from_iter(day.responding_buses().map(|bus| site(nodes.node_of[bus])))
 }
 
+/// The sections with a ramp. Each takes part in every step, or it would not learn of its own feedback.
+pub fn steep(sites: &[Site], responses: &[Response]) -> Vec<usize> {
+    let ramped = sites
+        .iter()
+        .zip(responses)
+        .filter(|it| !it.1.ramps.is_empty());
+    ramped.map(|it| it.0.section).collect()
+}
+
 /// All of one section's responses, with a period in each lane. Here a voltage is the root of its `w`.
 #[derive(Clone, Default)]
 struct Sum {
@@ -52,8 +61,9 @@ struct Sum {
     /// What it gives: alone, and for each unit of that voltage and of `w`.
     powers: [C32s; 3],
     ramps: Range<usize>,
-    /// The `w` at which it was last evaluated, and what it draws there for each unit more.
+    /// The `w` and the price at which it was last evaluated, and what it draws there for each unit more `w`.
     voltage: F32s,
+    price: C32s,
     coupling: C32s,
 }
 
@@ -173,14 +183,35 @@ impl Following {
                 slope = scale_add(ramp.slope.load(simd), covered * (0.5 / BLUR), slope);
             }
             let coupling = -scale_add(slope, F32::splat(simd, 0.5) / voltage, per_square);
-            (sum.voltage, sum.coupling) = (cell.voltage, coupling.into());
+            (sum.voltage, sum.price, sum.coupling) = (cell.voltage, cell.price, coupling.into());
             cell.flow.accumulate(-given);
             cell.pressure
                 .accumulate(coupling.dot(cell.price.load(simd)));
         }
     }
 
-    /// Adds them to the step, with what they have yet to answer of the voltages that the evaluation found.
+    /// Takes a share of the step in their prices as the next evaluation's starting point.
+    #[inline(always)]
+    pub fn advance<S: Simd>(
+        &self,
+        share: F32<S>,
+        level: &Level,
+        roster: &Roster,
+        cells: &mut [Cell],
+        changes: &[Responses],
+    ) {
+        for sum in self
+            .sums
+            .iter()
+            .filter(|it| level.trees.contains(&it.section))
+        {
+            let (price, _) = changes[roster.places[sum.section] as usize].change(share.simd);
+            cells[sum.section].price.accumulate(price * share);
+        }
+    }
+
+    /// Adds them to the step, with what they have yet to answer of the voltages and prices that the evaluation found.
+    /// Both come back through the network, and steep curves send back more than they get. Sweeps alone would diverge.
     #[inline(always)]
     pub fn couple<S: Simd>(
         &self,
@@ -195,6 +226,8 @@ impl Following {
             let moved = cells[sum.section].voltage.load(simd) - sum.voltage.load(simd);
             response.coupling.accumulate(sum.coupling.load(simd));
             response.drift.accumulate(sum.coupling.load(simd) * moved);
+            let risen = cells[sum.section].price.load(simd) - sum.price.load(simd);
+            response.push.accumulate(sum.coupling.load(simd).dot(risen));
         }
     }
 }

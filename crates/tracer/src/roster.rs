@@ -20,7 +20,7 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// Lists the sections with a watched limit or a regulator at or below them, and the major ones.
+    /// Lists the sections with a watched limit, a regulator or a ramp at or below them, and the major ones.
     pub fn call(&mut self, model: &Model, limits: &Limits) {
         let sections = &model.sections[..];
         self.sections.resize(sections.len(), 0);
@@ -49,6 +49,7 @@ impl Roster {
             .chain(currents)
             .chain(loaded)
             .chain(model.held.iter().copied())
+            .chain(model.steep.iter().copied())
         {
             while let Some(own @ false) = is_listed.get_mut(index) {
                 (*own, index) = (true, sections[index].parent);

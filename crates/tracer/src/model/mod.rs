@@ -69,6 +69,8 @@ pub struct Model {
     pub(crate) curves: Vec<Option<Box<grid::Curve>>>,
     /// The sections that regulators hold.
     pub(crate) held: Vec<usize>,
+    /// Those with a curve of the voltage.
+    pub(crate) steep: Vec<usize>,
     pub(crate) periods: Periods,
     /// For each of the day's periods.
     pub(crate) responses: Vec<Vec<grid::Response>>,
@@ -132,10 +134,12 @@ impl Model {
         let all_lines = (nodes.core_lines.iter().flat_map(|it| &it.lines)).chain(&lines);
         let mut stretches = Vec::from_iter(all_lines.flat_map(Line::stretches));
         stretches.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let response_sites = following::sites(day, &nodes, &sections, &member_nodes);
 
         Self {
             stretches,
-            response_sites: following::sites(day, &nodes, &sections, &member_nodes),
+            steep: following::steep(&response_sites, &responses[0]),
+            response_sites,
             responses,
             held: (0..sections.len())
                 .filter(|&it| sections[it].held.is_some())

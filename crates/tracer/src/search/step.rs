@@ -108,6 +108,7 @@ impl Search<'_> {
             let share = share.load(simd);
             tree::substitute(share, model, level, roster, cells, responses, limits);
             tree::advance(share, level, roster, cells, responses);
+            self.following.advance(share, level, roster, cells, responses);
             limits.step_voltages(share, model, level, roster, responses);
             for part in level.parts() {
                 self.devices.step(share, part, &mut path.positions, roster, responses);

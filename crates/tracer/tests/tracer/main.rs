@@ -1,5 +1,6 @@
 //! The tracer as its callers see it. Every witness is checked by a power flow that it doesn't share.
 
+mod curves;
 mod haste;
 mod known_answers;
 mod large_areas;
