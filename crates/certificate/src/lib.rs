@@ -31,8 +31,8 @@ mod witness;
 use summary::{Encoded, Summary};
 
 pub use checker::{
-    Checker, Draft, FREE_NUDGE_MVA, KnownPlans, Planned, ProvenPeriod, ProvenTriangulation, Stage,
-    least_use,
+    Checker, Draft, FREE_NUDGE_MVA, KnownPlans, Planned, ProvenPeriod, ProvenTriangulation,
+    Receipt, Stage, least_use,
 };
 pub use decoder::Decoder;
 pub use devices::{Devices, Spent, lawful};

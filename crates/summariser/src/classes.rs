@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use certificate::{MOST_CLASSES, Patterns, PerClass};
 use grid::{Day, Kind, Store};
+use serde::{Deserialize, Serialize};
 
 use crate::allowances::shorten;
 
@@ -41,7 +42,7 @@ const LEAST_PART: f64 = 0.03;
 const NEW_CLASSES_WORTH: f64 = 0.05;
 
 /// An area's classes: the batteries', longest first, and then the chargers'.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fleet {
     pub patterns: Patterns,
     /// The share of each pattern that full power gains in a period.

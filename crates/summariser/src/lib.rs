@@ -57,7 +57,7 @@ pub use full::Pending;
 pub use hold::{Held, hold, hold_on_forecast, hold_quickly, hold_singly};
 pub use hopeless::{least_breaking, least_overload};
 pub use progress::{Progress, Work};
-pub use reuse::WarmStart;
+pub use reuse::{Note, WarmStart};
 pub use run::Run;
 pub use walk::COLD_START;
 

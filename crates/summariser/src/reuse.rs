@@ -3,16 +3,22 @@
 //! A period's proof doesn't depend on what the stores hold: only the links do, and the checker
 //! works those out afresh. So when the window moves on, most periods need no work at all.
 
+mod notes;
+
+use std::collections::BTreeSet;
 use std::iter::repeat;
 
 use certificate::{Checker, Frame, KnownPlans, ProvenPeriod};
-use grid::{Day, Flexible, PERIOD};
+use grid::{Day, PERIOD};
 use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+use summary::Digest;
 
 use crate::centres::Known;
 use crate::classes::Fleet;
 use crate::walk::{Ending, LONGEST_STEP, Trail};
 use crate::{Cause, Error, Run, debt};
+pub use notes::Note;
 
 /// An old period is kept while it offers this share of the energy that a fresh one would.
 const ENOUGH: f64 = 0.88;
@@ -22,19 +28,29 @@ const ENOUGH_LATER: f64 = 0.75;
 const STEADY_FROM: usize = 16;
 const CLASSES_LAST: SignedDuration = SignedDuration::from_hours(24);
 
+/// The stores' usual shares of their power.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct UsualShares {
+    found: Timestamp,
+    /// The hash of the devices that they were found for.
+    devices: Option<Digest>,
+    shares: Vec<f64>,
+}
+
 /// What one run leaves to speed up the next.
 #[derive(Clone, Default)]
 pub struct WarmStart {
     start: Timestamp,
     tolerance: f64,
-    /// When the stores' usual shares of their power were found, for which devices, and those shares.
-    usual: (Timestamp, Vec<Flexible>, Vec<f64>),
+    usual: UsualShares,
     /// The last run's classes.
     fleet: Fleet,
     /// Whether the poles have failed to make up an end charge since those shares were found.
     pub(crate) shuns_debts: bool,
     levelling: Vec<Vec<f64>>,
-    centres: Vec<Known>,
+    centres: Vec<Option<Known>>,
+    /// The starts of the periods whose proofs are in its [notes](Self::take_notes).
+    noted: BTreeSet<Timestamp>,
     pub(crate) plans: KnownPlans,
     pub(crate) refusal: Option<crate::refusal::Refusal>,
     pub(crate) periods: Vec<Option<ProvenPeriod>>,
@@ -57,12 +73,19 @@ impl WarmStart {
         checker: &Checker,
         find: impl FnOnce() -> Result<Vec<f64>, Error>,
     ) -> Result<Fleet, Error> {
-        let (day, (found, devices, _)) = (checker.day(), &self.usual);
-        if *devices != *day.devices || day.start.duration_since(*found).abs() >= CLASSES_LAST {
-            self.usual = (day.start, day.devices.to_vec(), find()?);
+        let day = checker.day();
+        let devices = postcard::to_stdvec(&day.devices[..]).expect("a vector accepts any bytes");
+        let devices = Some(Digest::of(&devices));
+        let age = day.start.duration_since(self.usual.found).abs();
+        if devices != self.usual.devices || age >= CLASSES_LAST {
+            self.usual = UsualShares {
+                found: day.start,
+                devices,
+                shares: find()?,
+            };
             (self.fleet, self.shuns_debts) = Default::default();
         }
-        let mut fleet = Fleet::new(day, self.usual.2.clone());
+        let mut fleet = Fleet::new(day, self.usual.shares.clone());
         let held = (0..day.periods).filter(|&it| self.proven(checker, it).is_some());
         if 2 * held.count() >= day.periods
             && !self.fleet.patterns.is_empty()
@@ -98,8 +121,8 @@ impl WarmStart {
         let day = checker.day();
         let left = self.centres.iter().cloned().zip(&self.periods);
         let left = left.skip(self.shift(day).unwrap_or(usize::MAX));
-        let keep = |(period, (known, proven)): (usize, (Known, &Option<ProvenPeriod>))| {
-            let holds = checker.proof_holds(period, proven.as_ref()?);
+        let keep = |(period, (known, proven)): (usize, (Option<Known>, &Option<ProvenPeriod>))| {
+            let (known, holds) = (known?, checker.proof_holds(period, proven.as_ref()?));
             // The first period is mostly proved again, and then its reserves must be known to be enough.
             let known = match period {
                 0 => known.if_sure(),
@@ -144,8 +167,13 @@ impl WarmStart {
             self.endings = Default::default();
         }
         // A centre that has play doesn't keep to its baseline.
-        let known = (0..day.periods).filter(|&period| frames[period].play.is_empty());
-        self.centres = known.map(|period| run.known(period)).collect();
+        let known = |period: usize| frames[period].play.is_empty().then(|| run.known(period));
+        self.centres = (0..day.periods).map(known).collect();
+        let kept = (0..day.periods).filter(|&period| periods[period].is_some());
+        self.noted = kept
+            .map(|period| day.time(period))
+            .filter(|it| self.noted.contains(it))
+            .collect();
         self.fleet = Fleet {
             begun: Vec::new(),
             ..run.fleet.clone()

@@ -10,6 +10,7 @@ mod interface;
 mod miss;
 mod outer;
 mod plan;
+mod receipt;
 mod stage;
 
 use std::borrow::Cow;
@@ -33,6 +34,7 @@ use outer::Outer;
 pub(crate) use outer::hinted_outputs;
 pub use plan::{KnownPlans, Planned};
 pub(crate) use plan::{most_nudge_mva, plans};
+pub use receipt::Receipt;
 pub use stage::{ProvenTriangulation, Stage};
 
 /// A nudge up to this size, in MVA, fits within the 1 kVA by which any exchange may miss.

@@ -3,6 +3,7 @@
 mod cover;
 mod effort;
 mod leisure;
+mod notebook;
 mod pace;
 mod pages;
 mod quota_budget;
@@ -26,6 +27,7 @@ use tokio::sync::oneshot;
 
 use cover::Cover;
 use effort::Effort;
+use notebook::Notebook;
 use pace::{Outlook, Pace, SHORT_RUN};
 use pages::{Damaged, Pages};
 use quota_budget::QuotaBudget;
@@ -67,6 +69,7 @@ pub struct Solver {
     archives: bool,
     /// Its lock also makes a new run wait until an abandoned one has let go of its memory.
     warm: Mutex<WarmStart>,
+    notebook: Mutex<Notebook>,
     /// When the last two runs began.
     began: Mutex<[Option<Instant>; 2]>,
     /// What a period took in the last long run.
@@ -98,6 +101,7 @@ impl Solver {
             gate_waits: config.gate_waits,
             archives: config.archive.is_some(),
             warm: Mutex::default(),
+            notebook: Notebook::new(&config.state).into(),
             began: Mutex::default(),
             per_period: Mutex::default(),
         }
@@ -167,7 +171,12 @@ impl Solver {
                 false => Err(error),
             });
             let outcome = outcome.map(|(proof, full)| (proof, full, case));
+            // Unless a newer run is at work already, which will note them with its own.
+            let warm = solver.warm.try_lock().ok().filter(|_| outcome.is_ok());
             sender.send(outcome).ok();
+            if let Some(mut warm) = warm {
+                lock(&solver.notebook).note(&mut warm);
+            }
         });
         let crashed = |_| Err(anyhow::anyhow!("the summariser stopped unexpectedly"));
         let outcome = receiver.await.unwrap_or_else(crashed);
@@ -218,6 +227,7 @@ impl Solver {
         self.packs.remove_unused();
         pace.set_up();
         pace.await_turn()?;
+        lock(&self.notebook).restore(&mut warm);
         let spool = self.packs.spool();
         // A coarse summary has no room beside a store that its plan fills, so it would only be made twice.
         let is_due = coarse.is_some() && pace.is_late();
@@ -333,6 +343,14 @@ impl Solver {
 
 #[cfg(test)]
 impl Solver {
+    /// How many periods it has proved, once those are in its notes.
+    pub fn periods_proved(&self) -> u64 {
+        let _warm = lock(&self.warm);
+        let count =
+            |cause: summariser::Cause| self.proved.get_or_create(&[("cause", cause.name())]).get();
+        summariser::Cause::ALL.map(count).iter().sum()
+    }
+
     /// Makes a run that is started now wait long.
     pub fn hold_up(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
         let (solver, (locked, is_locked)) = (self.clone(), mpsc::channel());

@@ -112,3 +112,41 @@ fn folders_that_must_differ_are_checked_at_the_start() {
     };
     assert!(cause("b", apart).contains("archive belongs to area a"));
 }
+
+/// How many of its two periods an area proves after a restart, if `change` came while it was down.
+async fn proved_after_restart(change: impl FnOnce(&Rig)) -> u64 {
+    let mut rig = Rig::with_readings();
+    let saved = rig.prove().await;
+    disk::replace(&*rig.station.around.disk, "proofs/1", &saved.private).unwrap();
+    assert_eq!(rig.station.solver.periods_proved(), 2);
+    change(&rig);
+    rig.restart();
+    rig.reprove(1, rig.prove().await).await;
+    rig.station.solver.periods_proved()
+}
+
+fn flip_bit(file: &std::path::Path, at: impl Fn(usize) -> usize) {
+    let mut bytes = fs::read(file).unwrap();
+    let at = at(bytes.len());
+    bytes[at] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_restart_proves_only_the_periods_that_have_changed() {
+    assert_eq!(proved_after_restart(|_| ()).await, 0);
+    let cloud = |rig: &Rig| rig.put("profiles.csv", &forecast([1.0, 0.5, 1.0, 1.0]));
+    assert_eq!(proved_after_restart(cloud).await, 1);
+    let network = |rig: &Rig| rig.put("network.m", &NETWORK.replace("1.1 0.9", "1.09 0.9"));
+    assert_eq!(proved_after_restart(network).await, 2);
+}
+
+#[tokio::test]
+async fn a_restart_proves_again_whatever_is_damaged() {
+    let page = |rig: &Rig| flip_bit(&rig.packs()[0], |_| 0);
+    assert_eq!(proved_after_restart(page).await, 1);
+    let notes = |rig: &Rig| flip_bit(&rig.folder.path().join("state/proved-periods"), |it| it / 2);
+    assert_eq!(proved_after_restart(notes).await, 2);
+    let pages = |rig: &Rig| fs::remove_dir_all(&rig.station.solver.pages).unwrap();
+    assert_eq!(proved_after_restart(pages).await, 2);
+}
