@@ -38,6 +38,11 @@ impl Frame {
         [&self.up, &self.down][side]
     }
 
+    /// Frames mostly share theirs, and then this is quick.
+    pub fn has_patterns(&self, patterns: &Patterns) -> bool {
+        Arc::ptr_eq(&self.patterns, patterns) || self.patterns == *patterns
+    }
+
     /// Whether it has a baseline, allowances and patterns for so many stores.
     pub(crate) fn is_for(&self, stores: usize) -> bool {
         let is_whole = |list: &[f32]| {

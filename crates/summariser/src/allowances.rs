@@ -153,8 +153,8 @@ fn trim_chargers(
 /// For each period and side, the share of each pattern that a unit of `energy_use` may move. That is
 /// half of the class's span, as soon as the poles could have brought it to the middle.
 fn class_shares(fleet: &Fleet, classes: &Classes, headroom: &Headroom) -> Vec<[PerClass; 2]> {
-    let held = |period: usize| [0, 1].map(|side| classes.fit(&headroom.0[side][period], 1.0));
-    let mut shares: Vec<[PerClass; 2]> = (0..headroom.0[0].len()).map(held).collect();
+    let [stocks, rooms] = headroom.0.each_ref().map(|side| classes.fit(side, 1.0));
+    let mut shares = Vec::from_iter(stocks.into_iter().zip(rooms).map(<[_; 2]>::from));
     let mut spans = [1.0_f64; certificate::MOST_CLASSES];
     for (period, shares) in shares.iter_mut().enumerate().rev() {
         for (class, span) in spans.iter_mut().enumerate() {

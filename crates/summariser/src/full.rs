@@ -41,7 +41,7 @@ impl Run<'_> {
     /// The quick first step of [`Self::full`], which moves `warm` on to this day.
     pub fn begin_full<'a>(&'a self, settings: &Settings, warm: &'a mut WarmStart) -> Pending<'a> {
         let mut frames = self.frames.clone();
-        let mut levels = allowances::levels(self.day, &frames);
+        let mut levels = warm.levels(self);
         allowances::rescale(&mut frames, &mut levels);
         let causes = warm.carry(self, settings.tolerance, &frames);
         let open = (0..self.day.periods).filter(|&period| warm.periods[period].is_none());

@@ -7,6 +7,7 @@ mod notes;
 
 use std::collections::BTreeSet;
 use std::iter::repeat;
+use std::sync::Arc;
 
 use certificate::{Checker, Frame, KnownPlans, ProvenPeriod};
 use grid::{Day, PERIOD};
@@ -14,6 +15,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
+use crate::allowances::{self, Levels};
 use crate::centres::Known;
 use crate::classes::Fleet;
 use crate::walk::{Ending, LONGEST_STEP, Trail};
@@ -26,6 +28,7 @@ const ENOUGH: f64 = 0.88;
 const ENOUGH_LATER: f64 = 0.75;
 /// Before this period the classes' fresh allowances follow what they hold now, so they are no measure of old ones.
 const STEADY_FROM: usize = 16;
+const LEVELS_LAST: SignedDuration = SignedDuration::from_hours(2);
 const CLASSES_LAST: SignedDuration = SignedDuration::from_hours(24);
 
 /// The stores' usual shares of their power.
@@ -47,6 +50,8 @@ pub struct WarmStart {
     fleet: Fleet,
     /// Whether the poles have failed to make up an end charge since those shares were found.
     pub(crate) shuns_debts: bool,
+    /// The rings' levels, and the start of the day that they were found for.
+    levels: Option<(Timestamp, Levels)>,
     levelling: Vec<Vec<f64>>,
     centres: Vec<Option<Known>>,
     /// The starts of the periods whose proofs are in its [notes](Self::take_notes).
@@ -96,6 +101,16 @@ impl WarmStart {
         fleet.owes = !self.shuns_debts && debt::is_possible(day, &fleet);
         fleet.begun = self.levelling(checker);
         Ok(fleet)
+    }
+
+    /// The rings' levels. Beside the same classes most allowances stay as they are, and so do these.
+    pub(crate) fn levels(&mut self, run: &Run) -> Levels {
+        let (day, patterns) = (run.day, &run.fleet.patterns);
+        let is_alike = !patterns.is_empty() && Arc::ptr_eq(patterns, &self.fleet.patterns);
+        (self.levels)
+            .take_if(|it| !is_alike || day.start.duration_since(it.0).abs() >= LEVELS_LAST);
+        let find = || (day.start, allowances::levels(day, &run.frames));
+        self.levels.get_or_insert_with(find).1.clone()
     }
 
     /// The last run's proof of a period, if it still holds.
@@ -196,7 +211,9 @@ fn compare(run: &Run, period: usize, old: &Frame, fresh: &Frame) -> Result<(), C
         let (old, fresh) = (old.allowances(side), fresh.allowances(side));
         let stores = (old.iter().zip(fresh)).zip(run.portions[side].iter().chain(repeat(&1.0)));
         let stores = stores.map(|((&old, &fresh), &portion)| [old, fresh, portion]);
-        if period == 0 || run.fleet.patterns.is_empty() {
+        if old == fresh {
+            true
+        } else if period == 0 || run.fleet.patterns.is_empty() {
             offered(stores) >= ENOUGH
         } else if period < STEADY_FROM {
             // A store in no class that has little left would curb them all.
@@ -208,7 +225,7 @@ fn compare(run: &Run, period: usize, old: &Frame, fresh: &Frame) -> Result<(), C
             offered(stores) >= ENOUGH_LATER
         }
     };
-    if old.patterns != fresh.patterns {
+    if !old.has_patterns(&fresh.patterns) {
         Err(Cause::Classes)
     } else if (&old.baseline, &old.play) != (&fresh.baseline, &fresh.play) {
         Err(Cause::Baseline)

@@ -73,10 +73,12 @@ impl Accounts {
         let mut entries = vec![[Entry::default(); 2]; frames.len()];
         for side in 0..2 {
             let mut granted = PerClass::default();
-            for (period, (entries, frame)) in entries.iter_mut().zip(frames).enumerate() {
-                let held = stores.classes.fit(&stores.headroom.0[side][period], 1.0);
-                let spent = frame.allowances(side).iter().map(|&it| -f64::from(it));
-                let spent = stores.classes.fit(&spent.collect::<Vec<_>>(), 0.0);
+            let held = stores.classes.fit(&stores.headroom.0[side], 1.0);
+            let spent = |frame: &&Frame| {
+                Vec::from_iter(frame.allowances(side).iter().map(|&it| -f64::from(it)))
+            };
+            let spent = stores.classes.fit(frames.iter().map(spent), 0.0);
+            for ((entries, held), spent) in entries.iter_mut().zip(held).zip(spent) {
                 for (class, size) in stores.sizes.into_iter().enumerate().take(classes) {
                     let step = (GRANT_STEP * size).log2().floor().exp2();
                     let least = if held[class] < -LEAST_DEBT {
@@ -149,6 +151,16 @@ impl Accounts {
         are_enough.then_some(sizes).ok_or_else(wrong_links)
     }
 
+    /// Whether some class's grants sum to less than zero at any time.
+    pub(super) fn has_debt(&self) -> bool {
+        let mut granted = [PerClass::default(); 2];
+        self.entries.iter().any(|entries| {
+            granted =
+                from_fn(|side| from_fn(|class| granted[side][class] + entries[side].grant[class]));
+            granted.as_flattened().iter().any(|total| *total < 0.0)
+        })
+    }
+
     /// The largest share of the day's energy that a unit of a period's `energy_use` takes.
     pub fn price(&self, period: usize) -> f64 {
         let mut price = self.entries[period][0].share;
@@ -186,7 +198,7 @@ impl<'a> Stores<'a> {
         if sizes[..patterns.len()].contains(&0.0)
             || frames
                 .iter()
-                .any(|it| it.patterns != *patterns || it.play != frames[0].play)
+                .any(|it| !it.has_patterns(patterns) || it.play != frames[0].play)
         {
             return Err(Rejected::Differs(
                 "its periods don't share their classes".into(),

@@ -79,8 +79,9 @@ impl Member {
 pub struct Classes {
     members: Vec<Vec<Member>>,
     sizes: PerClass,
-    /// Whether any store is in two.
-    overlap: bool,
+    /// The classes that have a store in common with another, and those that have none.
+    joined: Vec<usize>,
+    apart: Vec<usize>,
 }
 
 impl Classes {
@@ -97,10 +98,13 @@ impl Classes {
         let members = |pattern: &Vec<f32>| pattern.iter().enumerate().filter_map(member).collect();
         let members: Vec<Vec<Member>> = patterns.iter().map(members).collect();
         let energies = |class: usize| members.get(class).into_iter().flatten().map(|it| it.energy);
+        let (apart, joined) =
+            (0..members.len()).partition(|&it| members[it].iter().all(Member::is_alone));
         Self {
             sizes: from_fn(|class| energies(class).sum()),
-            overlap: members.iter().flatten().any(|it| !it.is_alone()),
             members,
+            joined,
+            apart,
         }
     }
 
@@ -111,43 +115,51 @@ impl Classes {
 
     /// Takes a share of each pattern off the stores' `energies`.
     pub fn take(&self, energies: &mut [f64], shares: PerClass) {
-        for (members, share) in self
-            .members
-            .iter()
-            .zip(shares)
-            .filter(|(_, share)| *share != 0.0)
-        {
+        for (members, share) in self.members.iter().zip(shares).filter(|it| it.1 != 0.0) {
             for member in members {
                 energies[member.store] -= share * member.energy;
             }
         }
     }
 
-    /// Shares of the patterns, up to `most`, that together fit within the stores' `energies`.
-    ///
+    /// For each period's energies, shares of the patterns up to `most` that together fit within them.
+    pub fn fit<E: AsRef<[f64]>>(
+        &self,
+        periods: impl IntoIterator<Item = E>,
+        most: f64,
+    ) -> Vec<PerClass> {
+        let mut last: Option<(E, PerClass)> = None;
+        let fit = |own: E| {
+            let energies = own.as_ref();
+            // Only batteries are in two classes, and they stand idle for most of the day.
+            let is_same = |before: &[f64]| {
+                let mut members = self.joined.iter().flat_map(|&it| &self.members[it]);
+                members.all(|it| before[it.store] == energies[it.store])
+            };
+            let same = last.as_ref().filter(|it| is_same(it.0.as_ref()));
+            let mut shares = same.map_or_else(|| self.fit_joined(energies, most), |it| it.1);
+            for &class in &self.apart {
+                shares[class] = self.least(class, energies, |it| it.per_energy, most);
+            }
+            last = Some((own, shares));
+            shares
+        };
+        periods.into_iter().map(fit).collect()
+    }
+
     /// A store with a small part in one class would cost that class many times what it is off level. So a
     /// second start takes each share from the stores that are in that class alone, and the better is kept.
-    pub fn fit(&self, energies: &[f64], most: f64) -> PerClass {
+    fn fit_joined(&self, energies: &[f64], most: f64) -> PerClass {
         let plain = self.fit_from(PerClass::default(), energies, most);
-        if !self.overlap {
-            return plain;
+        let mut alone = plain;
+        for &class in &self.joined {
+            let members = self.members[class].iter().filter(|it| it.is_alone());
+            let shares = members.map(|it| (energies[it.store] * it.per_energy).min(most));
+            alone[class] = shares.reduce(f64::min).unwrap_or(plain[class]);
         }
-        let alone = |class: usize| {
-            let members = self.members.get(class).into_iter().flatten();
-            let shares = members
-                .filter(|it| it.is_alone())
-                .map(|it| energies[it.store] * it.per_energy);
-            shares
-                .reduce(f64::min)
-                .map_or(plain[class], |it| it.min(most))
-        };
-        let other = self.fit_from(from_fn(alone), energies, most);
-        let gains = self.sizes.iter().zip(other).zip(plain);
-        if gains
-            .map(|((size, other), plain)| size * (other - plain))
-            .sum::<f64>()
-            <= 0.0
-        {
+        let other = self.fit_from(alone, energies, most);
+        let gain = |&class: &usize| self.sizes[class] * (other[class] - plain[class]);
+        if self.joined.iter().map(gain).sum::<f64>() <= 0.0 {
             return plain;
         }
         // Any blend of the two fits too. It must leave no debt where the plain fit has none.
@@ -161,33 +173,41 @@ impl Classes {
 
     /// Beyond its `start`, each class first takes its part of every store, and then in turn whatever is left.
     fn fit_from(&self, start: PerClass, energies: &[f64], most: f64) -> PerClass {
-        let least = |class: usize, energies: &[f64], per: fn(&Member) -> f64, most: f64| {
-            let ratios = self.members[class]
-                .iter()
-                .map(|it| energies[it.store] * per(it));
-            ratios.fold(
-                most,
-                |least, ratio| if ratio < least { ratio } else { least },
-            )
-        };
         let (mut shares, mut left) = (PerClass::default(), energies.to_vec());
         self.take(&mut left, start);
-        for (class, share) in shares.iter_mut().enumerate().take(self.members.len()) {
-            *share = least(class, &left, |it| it.per_total, most - start[class]);
+        for &class in &self.joined {
+            shares[class] = self.least(class, &left, |it| it.per_total, most - start[class]);
         }
         self.take(&mut left, shares);
         shares = from_fn(|class| start[class] + shares[class]);
-        for (class, share) in shares.iter_mut().enumerate().take(self.members.len()) {
-            let more = least(class, &left, |it| it.per_energy, most - *share);
+        for &class in &self.joined {
+            let more = self.least(class, &left, |it| it.per_energy, most - shares[class]);
             if more > 1e-9 {
                 self.take(
                     &mut left,
                     from_fn(|it| if it == class { more } else { 0.0 }),
                 );
-                *share += more;
+                shares[class] += more;
             }
         }
         shares
+    }
+
+    /// The least of `most`, and of each member's energy times what `per` gives.
+    fn least(
+        &self,
+        class: usize,
+        energies: &[f64],
+        per: impl Fn(&Member) -> f64,
+        most: f64,
+    ) -> f64 {
+        let ratios = self.members[class]
+            .iter()
+            .map(|it| energies[it.store] * per(it));
+        ratios.fold(
+            most,
+            |least, ratio| if ratio < least { ratio } else { least },
+        )
     }
 }
 
@@ -202,7 +222,7 @@ mod tests {
     fn a_small_part_of_a_store_costs_its_class_little() {
         let classes = Classes::new(&[vec![1.0, 0.0, 0.03], vec![0.0, 1.0, 0.97]].into());
         // The third store is 0.4% off level.
-        let [long, short, ..] = classes.fit(&[0.9, 0.1, 0.03 * 0.9 + 0.97 * 0.1 - 0.004], 1.0);
+        let [long, short, ..] = classes.fit([[0.9, 0.1, 0.03 * 0.9 + 0.97 * 0.1 - 0.004]], 1.0)[0];
         assert!(long > 0.89 && short > 0.09, "{long}, {short}");
     }
 
@@ -216,10 +236,14 @@ mod tests {
             };
             let pattern = |class: usize| stores.iter().map(|it| parts(it)[class]).collect();
             let classes = Classes::new(&[pattern(0), pattern(1)].into());
-            let mut energies = Vec::from_iter(stores.iter().map(|it| it.2));
-            let shares = classes.fit(&energies, 1.0);
-            classes.take(&mut energies, shares);
-            prop_assert!(energies.iter().all(|left| *left > -1e-12), "{energies:?}");
+            // A period may repeat the last in all stores, or in all but one.
+            let first = Vec::from_iter(stores.iter().map(|it| it.2));
+            let mut periods = vec![first; 3];
+            periods[2][0] -= 1.0;
+            for (shares, mut energies) in classes.fit(&periods, 1.0).into_iter().zip(periods) {
+                classes.take(&mut energies, shares);
+                prop_assert!(energies.iter().all(|left| *left > -1e-12), "{energies:?}");
+            }
         }
     }
 }

@@ -69,7 +69,7 @@ pub fn errors(accounts: &Accounts, offers: &[Offer]) -> Option<Vec<f64>> {
     };
     let is_done = |series: &Series| (0..offers.len()).all(|period| is_enough(series, period));
     // With a debt there is far to go, so it pays to wait for the periods in which the poles waste least.
-    let wastes = if series.is_empty() {
+    let wastes = if accounts.has_debt() {
         &THRIFTY_WASTES[..]
     } else {
         &[]
@@ -82,8 +82,8 @@ pub fn errors(accounts: &Accounts, offers: &[Offer]) -> Option<Vec<f64>> {
         }
     }
     let error = |(period, offer): (usize, &Offer)| {
-        let (mut corners, mut best) = (Vec::new(), None::<f64>);
-        let mut add = |stance: Stance| corners.extend(offer.slice(stance).0);
+        let (mut slices, mut best) = (Vec::new(), None::<f64>);
+        let mut add = |stance: Stance| slices.push(offer.slice(stance));
         for series in &series {
             if let Some(most) = most_use(series, period, PerPole::default()) {
                 best = Some(most.max(best.unwrap_or(most)));
@@ -105,7 +105,10 @@ pub fn errors(accounts: &Accounts, offers: &[Offer]) -> Option<Vec<f64>> {
                 }
             }
         }
-        let reach = Polygon::hull(corners);
+        let reach = match <[_; 1]>::try_from(slices) {
+            Ok([only]) => only,
+            Err(slices) => Polygon::hull(slices.into_iter().flat_map(|it| it.0).collect()),
+        };
         let distances = offer.outer.0.iter().map(|&corner| reach.distance(corner));
         (!reach.0.is_empty()).then(|| distances.fold(0.0, f64::max))
     };
