@@ -11,7 +11,7 @@ use crate::classes::Fleet;
 
 /// The most of its span that a battery may owe. Poles move a class in step and waste some of its room, so
 /// they can't bring every battery into a narrower window.
-const MOST_DEBT: f64 = 0.6;
+const MOST_DEBT: f64 = 0.81;
 
 /// Whether the classes have an end charge that the poles could be asked to see to.
 pub fn is_possible(day: &Day, fleet: &Fleet) -> bool {
