@@ -48,8 +48,8 @@ pub struct WarmStart {
     usual: UsualShares,
     /// The last run's classes.
     fleet: Fleet,
-    /// Whether the poles have failed to make up an end charge since those shares were found.
-    pub(crate) shuns_debts: bool,
+    /// The start of the last day on which the poles failed to make up an end charge.
+    pub(crate) defaulted: Option<Timestamp>,
     /// The rings' levels, and the start of the day that they were found for.
     levels: Option<(Timestamp, Levels)>,
     levelling: Vec<Vec<f64>>,
@@ -81,14 +81,14 @@ impl WarmStart {
         let day = checker.day();
         let devices = postcard::to_stdvec(&day.devices[..]).expect("a vector accepts any bytes");
         let devices = Some(Digest::of(&devices));
-        let age = day.start.duration_since(self.usual.found).abs();
-        if devices != self.usual.devices || age >= CLASSES_LAST {
+        let is_recent = |time: Timestamp| day.start.duration_since(time).abs() < CLASSES_LAST;
+        if devices != self.usual.devices || !is_recent(self.usual.found) {
             self.usual = UsualShares {
                 found: day.start,
                 devices,
                 shares: find()?,
             };
-            (self.fleet, self.shuns_debts) = Default::default();
+            self.fleet = Fleet::default();
         }
         let mut fleet = Fleet::new(day, self.usual.shares.clone());
         let held = (0..day.periods).filter(|&it| self.proven(checker, it).is_some());
@@ -98,7 +98,7 @@ impl WarmStart {
         {
             fleet = self.fleet.clone();
         }
-        fleet.owes = !self.shuns_debts && debt::is_possible(day, &fleet);
+        fleet.owes = !self.defaulted.is_some_and(is_recent) && debt::is_possible(day, &fleet);
         fleet.begun = self.levelling(checker);
         Ok(fleet)
     }

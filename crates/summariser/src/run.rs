@@ -201,7 +201,7 @@ impl<'a> Run<'a> {
 
     /// The same day with its end charge in the baseline, for where the poles can't make it up.
     pub(crate) fn without_debts(&self, warm: &mut WarmStart) -> Result<Self, Error> {
-        warm.shuns_debts = true;
+        warm.defaulted = Some(self.day.start);
         let (checker, meter) = (self.checker.clone(), self.meter.again().into());
         Self::prepare(checker, Model::new(&self.checker), meter, warm)
     }

@@ -36,7 +36,7 @@ struct DayNote {
     tolerance: f64,
     usual: UsualShares,
     fleet: Fleet,
-    shuns_debts: bool,
+    defaulted: Option<Timestamp>,
     /// `None` where it is the period's baseline, as it is unless the network had a say.
     levelling: Vec<Option<Vec<f64>>>,
 }
@@ -99,7 +99,7 @@ impl WarmStart {
             tolerance: self.tolerance,
             usual: self.usual.clone(),
             fleet: self.fleet.clone(),
-            shuns_debts: self.shuns_debts,
+            defaulted: self.defaulted,
             levelling: self
                 .levelling
                 .iter()
@@ -146,7 +146,7 @@ impl WarmStart {
             tolerance: day.tolerance,
             usual: day.usual,
             fleet: day.fleet,
-            shuns_debts: day.shuns_debts,
+            defaulted: day.defaulted,
             levelling: levelling.unwrap_or_default(),
             centres,
             periods: proven,
