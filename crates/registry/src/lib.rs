@@ -4,6 +4,7 @@
 //! small entries, content-addressed payloads beside it, and recovery from old or empty disks. It
 //! reaches the world only through [`Surroundings`] and tokio's clock, so it can be simulated whole.
 
+mod allocator;
 pub mod api;
 mod appender;
 mod archive;

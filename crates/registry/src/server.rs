@@ -22,7 +22,7 @@ const BULK_SILENCE: Duration = Duration::from_secs(3);
 const BACKLOG: u32 = 4096;
 /// More only add wake-ups, and contend for the memory map.
 const MAX_THREADS: usize = 4;
-/// Each thread keeps some of the memory that it has freed, so more of them mostly cost memory.
+/// More would mostly cost memory.
 const DISK_THREADS: usize = 32;
 
 /// Runs a replica until it fails, or is told to stop.
@@ -30,6 +30,8 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let threads = std::thread::available_parallelism()?
         .get()
         .clamp(2, MAX_THREADS);
+    // One for each of those, and one for this thread.
+    crate::allocator::share_heaps(threads + 1);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime
         .worker_threads(threads)

@@ -246,7 +246,7 @@ async fn dial<C: Carrier>(
             }
             let stream = connect_any(names.addresses(name).await?, tls).await?;
             let (socket, session) = stream.get_ref();
-            let (gauge, holder) = (socket.get_ref().gauge(), holder(session)?.into());
+            let (gauge, holder) = (socket.gauge(), holder(session)?.into());
             let carrier = C::open(stream, silence).await?;
             Ok(Line {
                 carrier,

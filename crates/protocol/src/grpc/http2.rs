@@ -30,7 +30,7 @@ impl Carrier for Http2 {
     const PROTOCOL: &[u8] = b"h2";
 
     async fn open(stream: Stream, silence: Duration) -> anyhow::Result<Self> {
-        let gauge = stream.get_ref().0.get_ref().gauge();
+        let gauge = stream.get_ref().0.gauge();
         let (sender, connection) = Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .keep_alive_interval(silence / 2)

@@ -2,45 +2,56 @@
 
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
+use bytes::{Buf, BytesMut};
 use rustix::net::{Shutdown, shutdown};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::Flow;
 
-pub type Socket = BufReader<Watched>;
+/// rustls by itself reads 4 kB at a time, so a transfer is read ahead in pieces of this size.
+const READ_AHEAD_BYTES: usize = 64 << 10;
 
-/// rustls by itself reads 4 kB at a time.
 pub fn prepare(socket: TcpStream) -> io::Result<Socket> {
     socket.set_nodelay(true)?;
-    let socket = Watched(Arc::new(Mutex::new(socket)));
-    Ok(BufReader::with_capacity(64 << 10, socket))
+    Ok(Socket {
+        stream: Arc::new(Mutex::new(socket)),
+        ahead: None,
+    })
 }
 
-pub struct Watched(Arc<Mutex<TcpStream>>);
+pub struct Socket {
+    stream: Arc<Mutex<TcpStream>>,
+    /// Only during a transfer, since a replica has thousands of connections that are nearly idle.
+    ahead: Option<BytesMut>,
+}
 
 /// It doesn't keep the connection open.
 #[derive(Clone)]
 pub struct Gauge(Weak<Mutex<TcpStream>>);
 
-impl Watched {
+impl Socket {
     pub fn gauge(&self) -> Gauge {
-        Gauge(Arc::downgrade(&self.0))
+        Gauge(Arc::downgrade(&self.stream))
     }
 
     fn stream(&self) -> MutexGuard<'_, TcpStream> {
-        self.0.lock().expect("no holder panics")
+        lock(&self.stream)
     }
+}
+
+fn lock(stream: &Mutex<TcpStream>) -> MutexGuard<'_, TcpStream> {
+    stream.lock().expect("no holder panics")
 }
 
 impl Gauge {
     /// `None` once the connection has ended.
     pub fn flow(&self) -> Option<Flow> {
-        let info = tcp_info(&Watched(self.0.upgrade()?).stream())?;
+        let info = tcp_info(&lock(&*self.0.upgrade()?))?;
         Some(Flow {
             received: info.tcpi_bytes_received,
             delivered: info.tcpi_bytes_acked,
@@ -54,7 +65,7 @@ impl Gauge {
     /// Ends the connection, and with it every call on it.
     pub fn hang_up(&self) {
         if let Some(socket) = self.0.upgrade() {
-            _ = shutdown(&*Watched(socket).stream(), Shutdown::Both);
+            _ = shutdown(&*lock(&socket), Shutdown::Both);
         }
     }
 }
@@ -72,17 +83,34 @@ fn tcp_info(socket: &TcpStream) -> Option<libc::tcp_info> {
     }
 }
 
-impl AsyncRead for Watched {
+impl AsyncRead for Socket {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream()).poll_read(context, buffer)
+        let Self { stream, ahead } = self.get_mut();
+        let stream = &mut *lock(stream);
+        let Some(bytes) = ahead else {
+            ready!(Pin::new(stream).poll_read(context, buffer))?;
+            *ahead = (buffer.remaining() == 0).then(BytesMut::new);
+            return Poll::Ready(Ok(()));
+        };
+        if bytes.is_empty() {
+            bytes.reserve(READ_AHEAD_BYTES);
+            if pin!(stream.read_buf(bytes)).poll(context)?.is_pending() {
+                *ahead = None;
+                return Poll::Pending;
+            }
+        }
+        let count = bytes.len().min(buffer.remaining());
+        buffer.put_slice(&bytes[..count]);
+        bytes.advance(count);
+        Poll::Ready(Ok(()))
     }
 }
 
-impl AsyncWrite for Watched {
+impl AsyncWrite for Socket {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
