@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times gate to published when the leader, the active scheduler or both fail at the gate."""
+"""Times a gate when the leader, the active scheduler or both fail at the gate."""
 
 import statistics
 import tempfile
@@ -13,6 +13,7 @@ CASES = [
     ("none", []),
     *((fault, [target]) for target in TARGETS for fault in ["kill", "pause", "cut"]),
     ("kill", TARGETS),
+    ("cut", TARGETS),
 ]
 # Longer than any failover, so that the process's return can't be what saves the schedule.
 DOWN_S = 6
@@ -23,6 +24,12 @@ def round_of(fault: str, targets: list[str], first: bool, lead_s: float) -> list
     gate = [str(lead_s), "gate", "", ""]
     rows = [*([str(lead_s), fault, target, str(DOWN_S)] for target in targets), gate]
     return [*(rows if first else reversed(rows)), [str(lead_s), "wait", "", "healed"]]
+
+
+def spread(cycles: list[dict[str, float]], key: str) -> str:
+    """The median, and the range."""
+    seconds = [cycle[key] for cycle in cycles]
+    return f"{statistics.median(seconds):.2f} ({min(seconds):.2f} to {max(seconds):.2f})"
 
 
 def main() -> None:
@@ -49,14 +56,13 @@ def main() -> None:
         )
         write_events(fleet, events)
         cycles = flexgate.drill(fleet, Path(scratch, "out"))["cycles"]
-    print("| fault at the gate | gate to published: median, s | range, s | most on fallback |")
+    print("| fault at the gate | to published, s | to the last result, s | most on fallback |")
     print("| --- | --- | --- | --- |")
     for index, (fault, targets) in enumerate(CASES):
         own = cycles[index * args.repeats : (index + 1) * args.repeats]
-        seconds = [cycle["gate_to_published_s"] for cycle in own]
         print(
-            f"| {fault} {' and '.join(targets)} | {statistics.median(seconds):.2f} "
-            f"| {min(seconds):.2f} to {max(seconds):.2f} "
+            f"| {fault} {' and '.join(targets)} | {spread(own, 'gate_to_published_s')} "
+            f"| {spread(own, 'gate_to_verified_s')} "
             f"| {max(cycle['on_fallback'] for cycle in own)} |"
         )
 

@@ -19,8 +19,8 @@ pub type Held = Box<dyn Send + Sync>;
 /// Takes the memory for a request of so many bytes, or turns it away.
 pub type RoomFor = Box<dyn FnOnce(usize) -> Result<Held, Error> + Send>;
 
-/// Waits for the turn of a request of so many bytes.
-pub type TurnFor = Box<dyn FnOnce(usize) -> BoxFuture<'static, Held> + Send>;
+/// Waits for the turn of a request of so many bytes, or turns it away.
+pub type TurnFor = Box<dyn FnOnce(usize) -> BoxFuture<'static, Result<Held, Error>> + Send>;
 
 /// Makes one attempt at a call. It may hang; dropping the future abandons the attempt.
 pub trait Transport: Send + Sync + 'static {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flexgate_protocol::calls::{Call, Done, Message, Offer, Ping};
 use flexgate_protocol::{Client, Error, Flow, Health, Transport};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use tokio::time::{Instant, sleep};
 
 const TICK: Duration = Duration::from_millis(2);
@@ -110,9 +110,13 @@ impl Transport for Links {
 
 /// The seconds that a schedule of 24 MB takes.
 async fn publish(client: &Client) -> f64 {
+    send(client, 24_000_000).await
+}
+
+async fn send(client: &Client, bytes: usize) -> f64 {
     let offer = Offer {
         refreezes: 0,
-        payload: vec![0; 24_000_000].into(),
+        payload: vec![0; bytes].into(),
         inputs: None,
     };
     let began = Instant::now();
@@ -133,6 +137,13 @@ async fn a_write_leaves_a_replica_whose_link_is_thin() {
     let (client, links) = links(WIDE, THIN).client();
     let seconds = publish(&client).await;
     assert!(seconds < 1.0 && links.writes().len() == 2, "{seconds}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_do_several_that_would_each_be_quick_by_themselves() {
+    let (client, _) = links(WIDE, THIN).client();
+    let seconds = join_all([1_000_000; 3].map(|it| send(&client, it))).await;
+    assert!(seconds.iter().all(|it| *it < 1.0), "{seconds:?}");
 }
 
 #[tokio::test(start_paused = true)]

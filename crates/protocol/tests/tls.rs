@@ -106,7 +106,7 @@ impl Handler for Turnstile {
     fn admit(&self, _: &Caller, _: &str) -> Result<Admission, Error> {
         let turn = self.0.clone().acquire_owned();
         Ok(Admission {
-            turn: Some(Box::new(|_| turn.map(|it| Box::new(it) as _).boxed())),
+            turn: Some(Box::new(|_| turn.map(|it| Ok(Box::new(it) as _)).boxed())),
             ..Admission::up_to(usize::MAX)
         })
     }

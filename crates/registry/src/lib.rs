@@ -4,7 +4,6 @@
 //! small entries, content-addressed payloads beside it, and recovery from old or empty disks. It
 //! reaches the world only through [`Surroundings`] and tokio's clock, so it can be simulated whole.
 
-mod allocator;
 pub mod api;
 mod appender;
 mod archive;
@@ -24,6 +23,7 @@ mod leader;
 mod limping;
 mod membership;
 mod memory;
+mod os;
 mod payloads;
 mod peers;
 mod receipts;
@@ -49,6 +49,7 @@ pub use clock::WallClock;
 pub use config::{Config, History, Peer, Retention, Tuning};
 pub use consensus::{Image, LOG_FILE, State};
 pub use objects::Config as StoreConfig;
+pub use os::yield_the_disk;
 pub use payloads::Missing;
 pub use peers::Lanes;
 pub use replica::{Replica, Surroundings};

@@ -180,9 +180,15 @@ impl Limping {
                 true => TRIAL.pause,
                 false => LONGEST_ECHO.min(longest + round.pause),
             };
+            let is_any_prompt = timings.values().any(|it| *it == Timing::Prompt);
             let mut has_news = false;
             for (id, record) in &mut records {
-                has_news |= record.count(timings.get(id).copied(), lasted);
+                let timing = timings.get(id).map(|&it| match it {
+                    // Beside a long round trip, a light echo can't be far later.
+                    Timing::Doubtful if is_scout && is_any_prompt => Timing::Late,
+                    it => it,
+                });
+                has_news |= record.count(timing, lasted);
             }
             let slow = records.iter().filter(|(_, it)| it.is_slow);
             self.peers.set_slow(slow.map(|(&id, _)| id).collect());

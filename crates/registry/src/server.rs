@@ -23,7 +23,7 @@ const BACKLOG: u32 = 4096;
 /// More only add wake-ups, and contend for the memory map.
 const MAX_THREADS: usize = 4;
 /// More would mostly cost memory.
-const DISK_THREADS: usize = 32;
+const DISK_THREADS: usize = crate::store::READS_AT_ONCE + 8;
 
 /// Runs a replica until it fails, or is told to stop.
 pub fn run(config: Config) -> anyhow::Result<()> {
@@ -31,7 +31,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         .get()
         .clamp(2, MAX_THREADS);
     // One for each of those, and one for this thread.
-    crate::allocator::share_heaps(threads + 1);
+    crate::os::share_heaps(threads + 1);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime
         .worker_threads(threads)

@@ -101,6 +101,39 @@ fn a_drill_fails_when_every_replica_is_rolled_back() {
     assert!(rig.json("out/report.json")["promises_broken"].as_u64() >= Some(2));
 }
 
+/// The margin is only there to tell a gate that ends from one that waits for the faults to.
+#[test]
+fn a_gate_is_timely_with_a_thin_leader_a_starved_scheduler_and_a_slow_reader() {
+    let left = Rig::playing(&[
+        "0,gate,,timely",
+        "0,wait,,published",
+        "0,thin,leader,600/1",
+        "0,starve,active-scheduler,600",
+        "0,hoard,a003,600",
+        "0,gate,,timely/60",
+        "0,wait,,published",
+        "0,heal,,",
+        "0,wait,,healed",
+        "0,gate,,ready",
+    ])
+    .drill(3);
+    assert!(left.on_fallback(2).iter().all(|it| *it == "a003"));
+    left.assert_recovered();
+}
+
+#[test]
+fn a_timely_gate_whose_results_are_late_fails_the_drill() {
+    // The second takes 8 s more only by waiting, and a busy machine slows both.
+    let rig = Rig::playing(&[
+        "0,gate,,timely",
+        "0,wait,,results",
+        "0,pause,scheduler-1,8",
+        "0,pause,scheduler-2,8",
+        "0,gate,,timely/0.001",
+    ]);
+    rig.refuse("drill fleet --out out --replicas 3", "gate was late");
+}
+
 fn random_drill(errors: &str, drill: &str, seed: u64, replicas: usize) {
     let options =
         format!("--areas 5 --cycles 3 --drill {drill} --seed {seed} --replicas {replicas}");

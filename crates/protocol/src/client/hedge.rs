@@ -44,6 +44,8 @@ pub struct Hedges {
     writes: Pace,
     sent: Counter,
     followed: Counter,
+    /// For each large write under way, its replica.
+    writing: Mutex<Vec<String>>,
     /// The last replica that was left, and the one that was quicker.
     last_move: Mutex<Option<[String; 2]>>,
 }
@@ -56,6 +58,8 @@ struct Pace {
     /// When the last was under way, and the pause after it.
     last: Mutex<Option<(Instant, Duration)>>,
 }
+
+struct Writing<'a>(&'a Hedges, &'a str);
 
 pub struct Hedged {
     pub reply: Bytes,
@@ -116,17 +120,20 @@ impl Hedges {
         if bytes < 2 * CHATTER_BYTES {
             return pending().await;
         }
-        let delivered = || transport.flow(home).map_or(0, |it| it.delivered);
-        let first = delivered();
+        let (writing, mut left) = (Writing::begin(self, home), bytes);
+        let mut before = transport.flow(home).unwrap_or_default();
         loop {
-            self.writes.wait_out_pause().await;
-            let before = delivered();
             sleep(SLOW).await;
             let now = transport.flow(home).unwrap_or_default();
-            let moved = now.delivered.saturating_sub(before);
-            let left = bytes.saturating_sub(now.delivered.saturating_sub(first));
+            let moved =
+                (now.delivered).saturating_sub(std::mem::replace(&mut before, now).delivered);
+            let own_part = moved / writing.count();
+            left = left.saturating_sub(own_part);
             // A write that waits for its turn at a busy replica leaves the link idle.
-            if now.backlog < CHATTER_BYTES || left <= NEARLY_THERE * moved {
+            if now.backlog < CHATTER_BYTES
+                || left <= NEARLY_THERE * own_part
+                || !self.writes.is_due()
+            {
                 continue;
             }
             let Ok(_turn) = self.writes.turn.try_lock() else {
@@ -147,6 +154,9 @@ impl Hedges {
                 self.follow(home, &other);
                 return other;
             }
+            before = transport.flow(home).unwrap_or_default();
+            left = left
+                .saturating_sub(before.delivered.saturating_sub(now.delivered) / writing.count());
         }
     }
 
@@ -163,7 +173,33 @@ impl Hedges {
     }
 }
 
+impl<'a> Writing<'a> {
+    fn begin(hedges: &'a Hedges, home: &'a str) -> Self {
+        (hedges.writing.lock().expect("no holder panics")).push(home.into());
+        Self(hedges, home)
+    }
+
+    /// How many share its connection, with itself.
+    fn count(&self) -> u64 {
+        let all = self.0.writing.lock().expect("no holder panics");
+        all.iter().filter(|it| *it == self.1).count() as u64
+    }
+}
+
+impl Drop for Writing<'_> {
+    fn drop(&mut self) {
+        let mut all = self.0.writing.lock().expect("no holder panics");
+        let own = all.iter().position(|it| it == self.1);
+        own.map(|it| all.swap_remove(it));
+    }
+}
+
 impl Pace {
+    fn is_due(&self) -> bool {
+        let last = *self.last.lock().expect("no holder panics");
+        last.is_none_or(|(then, pause)| then.elapsed() >= pause)
+    }
+
     fn note(&self, pause: Duration) {
         *self.last.lock().expect("no holder panics") = Some((Instant::now(), pause));
     }

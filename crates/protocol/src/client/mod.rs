@@ -14,6 +14,7 @@ mod plans;
 mod reads;
 mod renewal;
 mod retry;
+mod rhythm;
 mod roster;
 mod session;
 mod survey;

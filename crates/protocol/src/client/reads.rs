@@ -29,6 +29,7 @@ impl Client {
                 wait_ms,
             };
             let view = self.call(watch).await?;
+            self.replicas.note_cycle(&view.cycle);
             if view.revision != after {
                 return Ok(view);
             }

@@ -22,9 +22,10 @@ use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::hedge::Hedges;
+use super::rhythm::Rhythm;
 use crate::calls::{
     Call, Fetch, HEARTBEAT, Heartbeat, Message, Offer, Ping, ReadSchedule, Receive, Watch,
 };
@@ -34,7 +35,8 @@ use crate::{Error, Flow, Health, Transport};
 const PING_AFTER: Duration = Duration::from_millis(150);
 /// The same for an area's poll, and the time between its pings.
 const PING_POLL_AFTER: Duration = Duration::from_secs(1);
-/// The whole fleet is always in a poll, so it sends no ping while heartbeats do that job.
+/// The whole fleet is always in a poll, so it sends no ping while heartbeats do that job. Only when
+/// a schedule is near does it send one between each two, so that a silent replica hides that for less long.
 const BEAT_VOUCHES_FOR: Duration = HEARTBEAT.saturating_add(Duration::from_millis(500));
 /// The time between pings doubles up to this, or a slow cluster would be sent mostly pings. An area
 /// that waits for a schedule starts there, since the whole fleet does so during a solve.
@@ -83,6 +85,7 @@ pub struct Replicas {
     crossing_at: Mutex<HashMap<String, Instant>>,
     /// Where a heartbeat was last served, and when.
     last_beat: Mutex<Option<(String, Instant)>>,
+    rhythm: Mutex<Rhythm>,
     /// When a replica last answered a ping before any other did, and how long that took.
     last_ping: Mutex<Option<(Instant, Duration)>>,
     /// Since when it has had nothing but failures.
@@ -113,6 +116,7 @@ impl Replicas {
             transport,
             crossing_at: Mutex::default(),
             last_beat: Mutex::default(),
+            rhythm: Mutex::default(),
             failing_since: Mutex::default(),
             last_ping: Mutex::default(),
             configured: addresses,
@@ -228,9 +232,20 @@ impl Replicas {
         *self.last_beat.lock().expect("no holder panics") = beat;
     }
 
-    fn takes_beats(&self, address: &str) -> bool {
+    /// When it served the last heartbeat, if that still vouches for it.
+    fn took_beat(&self, address: &str) -> Option<Instant> {
         let last = self.last_beat.lock().expect("no holder panics");
-        (last.as_ref()).is_some_and(|(at, when)| at == address && when.elapsed() < BEAT_VOUCHES_FOR)
+        let (at, when) = last.as_ref()?;
+        (at == address && when.elapsed() < BEAT_VOUCHES_FOR).then_some(*when)
+    }
+
+    pub fn note_cycle(&self, cycle: &ledger::Cycle) {
+        let mut rhythm = self.rhythm.lock().expect("no holder panics");
+        rhythm.note(cycle.number, cycle.closed_at.is_some());
+    }
+
+    fn is_schedule_near(&self) -> bool {
+        (self.rhythm.lock().expect("no holder panics")).is_schedule_near()
     }
 
     /// The replica's answer, or else the address to move to.
@@ -299,9 +314,20 @@ impl Replicas {
             _ => PING_AFTER,
         };
         loop {
-            sleep(pause.max(self.allowance_for_lag())).await;
+            let vouched = || self.took_beat(home).filter(|_| method == Watch::METHOD);
+            let midway = vouched().filter(|_| self.is_schedule_near()).map(|beat| {
+                let next = beat + HEARTBEAT / 2;
+                next + HEARTBEAT * u32::from(next <= Instant::now())
+            });
+            let lag = self.allowance_for_lag();
+            sleep_until(
+                midway
+                    .unwrap_or(Instant::now() + pause)
+                    .max(Instant::now() + lag),
+            )
+            .await;
             pause = (2 * pause).min(PING_SLOWLY).max(pause);
-            if method == Watch::METHOD && self.takes_beats(home) {
+            if midway.is_none() && vouched().is_some() {
                 continue;
             }
             let has_stopped = AtomicBool::new(false);

@@ -43,6 +43,8 @@ const LEAST_WINDOW: u32 = 65_535;
 const TURN_AWAY_AFTER: Duration = Duration::from_millis(250);
 /// What an area may send of a call before the replica takes it in. Most summaries fit.
 const AREA_WINDOW: u32 = 256 << 10;
+/// What the replica holds of such a call while it waits for its turn.
+pub const MOST_UNREAD_BYTES: usize = (AREA_WINDOW + FRAME_BYTES) as usize;
 /// A body that takes longer is held up by its link, and must hold up no other.
 const LONGEST_TURN: Duration = Duration::from_millis(20);
 /// Connections that have shown no valid certificate yet take one in this many of the files that the
@@ -246,7 +248,7 @@ async fn answer(
             .turn
             .zip(length)
             .map(|(turn_for, it)| turn_for(it));
-        let turn = OptionFuture::from(turn).await;
+        let turn = OptionFuture::from(turn).await.transpose()?;
         let room = admission
             .room
             .zip(length)

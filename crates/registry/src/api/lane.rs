@@ -10,9 +10,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use protocol::{Error, Identity};
+use protocol::{Error, Held, Identity};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::unconstrained;
@@ -22,6 +23,9 @@ use super::budget::{Account, Budget, Share};
 
 /// How long a read waits for its turn and its memory, and how long it is then told to stay away.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A reply of this size keeps its read's turn until it has been sent, or for so long. Each connection gets an
+/// equal part of a link, so one operator's hundred areas would otherwise leave the gate's work a hundredth.
+const LARGE_REPLY: (usize, Duration) = (64 << 10, Duration::from_secs(2));
 const LOOK_FOR_ROOM: Duration = Duration::from_millis(20);
 
 pub struct Lane {
@@ -63,13 +67,13 @@ impl Lane {
         own.register("running", "Those under way", self.running.clone());
     }
 
-    /// Takes `estimate` bytes before the read begins. The share that it returns fits the reply.
+    /// Takes `estimate` bytes before the read begins. What it returns must be held until the reply has been sent.
     pub async fn answer(
         &self,
         account: &Account,
         estimate: usize,
         read: impl Future<Output = Result<Bytes, Error>> + Send + 'static,
-    ) -> Result<(Bytes, Share), Error> {
+    ) -> Result<(Bytes, Held), Error> {
         let party = self.party(&account.party);
         let entry = async {
             let _waiting = Counted::on(&self.waiting);
@@ -85,18 +89,22 @@ impl Lane {
         let running = Counted::on(&self.running);
         // These go with the read, which may outlast its caller by a page.
         let read = async move {
-            let _held = (turn, running);
-            Ok::<_, Error>((read.await?, share))
+            let _running = running;
+            Ok::<_, Error>((read.await?, share, turn))
         };
-        let (reply, mut share) = match Handle::current().runtime_flavor() {
+        let (reply, mut share, turn) = match Handle::current().runtime_flavor() {
             RuntimeFlavor::MultiThread => self.aside(party, read).await??,
             // A simulation has one thread.
             _ => read.await?,
         };
-        match share.resize(reply.len()) {
-            true => Ok((reply, share)),
-            false => Err(self.refusal()),
+        if !share.resize(reply.len()) {
+            return Err(self.refusal());
         }
+        let (unsent, sent) = oneshot::channel::<()>();
+        if reply.len() >= LARGE_REPLY.0 {
+            tokio::spawn(timeout(LARGE_REPLY.1, sent).map(|_| drop(turn)));
+        }
+        Ok((reply, Box::new((share, unsent))))
     }
 
     /// For a reply that is already made.
@@ -175,7 +183,7 @@ mod tests {
         lane: &Arc<Lane>,
         account: Account,
         read: impl Future<Output = Result<Bytes, Error>> + Send + 'static,
-    ) -> tokio::task::JoinHandle<Result<(Bytes, Share), Error>> {
+    ) -> tokio::task::JoinHandle<Result<(Bytes, Held), Error>> {
         let lane = lane.clone();
         tokio::spawn(async move { lane.answer(&account, 1, read).await })
     }
@@ -198,6 +206,20 @@ mod tests {
         has_begun.await.unwrap();
         tokio::spawn(async move { end.send(()) });
         read.await.unwrap().unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_reply_keeps_its_turn_while_it_is_sent_but_not_for_ever() {
+        let lane = Arc::new(Lane::new("searches", 1 << 30, 1, 1));
+        let ask = async || {
+            let reply = async { Ok(vec![0; LARGE_REPLY.0].into()) };
+            begin(&lane, account(0, 0), reply).await.unwrap()
+        };
+        drop(ask().await.unwrap());
+        let _unread = ask().await.unwrap();
+        assert!(ask().await.is_err());
+        sleep(LARGE_REPLY.1).await;
+        assert!(ask().await.is_ok());
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

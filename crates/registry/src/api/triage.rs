@@ -9,7 +9,7 @@ use protocol::calls::{
     Fetch, ListCycles, ListEvents, ListReports, ListVersions, MAX_FETCH, Message, Method,
     ReadInputs, ReadSetpoints, Receive,
 };
-use protocol::{Caller, Error, Held, Identity, Role, RoomFor, Span, TurnFor};
+use protocol::{Caller, Error, Held, Identity, MOST_UNREAD_BYTES, Role, RoomFor, Span, TurnFor};
 use summary::MAX_SUMMARY_BYTES;
 
 use super::Service;
@@ -18,6 +18,7 @@ use super::lane::Lane;
 
 // The parts of a replica's budget.
 const UPLOADS_BYTES: usize = 384 << 20;
+const UNREAD_BYTES: usize = 256 << 20;
 const SEARCHES_BYTES: usize = 256 << 20;
 const LOOKUPS_BYTES: usize = 128 << 20;
 
@@ -37,10 +38,14 @@ const RECENT_CYCLES: u64 = 2;
 const SMALL_REPLY_BYTES: usize = 16 << 10;
 /// Short, since a gate may be near and another replica may have room.
 const UPLOAD_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// Hundreds are in the queue by then, so an earlier try would gain nothing.
+const QUEUE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const MOST_CORES: usize = 4;
 
 pub struct Triage {
     uploads: Arc<Budget>,
+    /// The first bytes of the summaries that wait for their turns.
+    unread: Arc<Budget>,
     searches: Lane,
     lookups: Lane,
 }
@@ -61,6 +66,7 @@ impl Triage {
         let cores = (cores / 4).clamp(1, MOST_CORES);
         Self {
             uploads: Budget::new(UPLOADS_BYTES),
+            unread: Budget::new(UNREAD_BYTES),
             searches: Lane::new("searches", SEARCHES_BYTES, SEARCHES_AT_ONCE, cores),
             lookups: Lane::new("lookups", LOOKUPS_BYTES, LOOKUPS_AT_ONCE, cores),
         }
@@ -73,6 +79,7 @@ impl Service {
         let uploads = registry.sub_registry_with_prefix("uploads");
         triage.uploads.register(uploads);
         self.replica.spreader.register(uploads);
+        (triage.unread).register(uploads.sub_registry_with_prefix("waiting"));
         triage.searches.register(registry);
         triage.lookups.register(registry);
     }
@@ -83,9 +90,14 @@ impl Service {
             return None;
         }
         let (spreader, account) = (self.replica.spreader.clone(), self.account(caller));
+        let unread = self.triage.unread.clone();
         Some(Box::new(move |bytes| {
             Box::pin(async move {
-                Box::new(spreader.turn_to_upload(&account.party.name, bytes).await) as Held
+                let Some(_place) = unread.take(&account, bytes.min(MOST_UNREAD_BYTES)) else {
+                    unread.refused.inc();
+                    return Err(Error::busy("summaries in its queue", QUEUE_AGAIN_AFTER));
+                };
+                Ok(Box::new(spreader.turn_to_upload(&account.party.name, bytes).await) as Held)
             })
         }))
     }
@@ -129,8 +141,8 @@ impl Service {
         };
         let (service, account, caller) = (self.clone(), self.account(caller), caller.clone());
         let read = async move { service.visit(&caller).route(method, body).await };
-        let (reply, share) = lane.answer(&account, estimate, read).await?;
-        Ok((reply, Some(Box::new(share))))
+        let (reply, held) = lane.answer(&account, estimate, read).await?;
+        Ok((reply, Some(held)))
     }
 
     fn kind(&self, role: Role, method: Method, body: Bytes) -> Result<Kind, Error> {

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use disk::{Disk, offload};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep};
 
 pub use catalogue::lock;
@@ -41,6 +41,9 @@ use writer::Writer;
 /// The folder of payloads, within a replica's state folder.
 pub const PAYLOAD_FOLDER: &str = "payloads";
 /// How many loose files are moved at a time, and the rest after each lot.
+/// Fewer than the threads for the disk, so that a sync never waits for one behind reads.
+pub const READS_AT_ONCE: usize = 24;
+
 const MOVE_AT_ONCE: usize = 32;
 const MOVE_PAUSE: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_secs(10);
@@ -101,6 +104,7 @@ pub struct Store {
     writer: Arc<Writer>,
     /// Archive pages that wait for the next snapshot, each before the page that links to it.
     pages: Mutex<Vec<Payload>>,
+    reads: Arc<Semaphore>,
     /// The latest uploads that any cycle may accept. The same bytes may be in old history too.
     awaiting_entries: Mutex<BTreeMap<Digest, Instant>>,
     /// What is being cleared just now. Lock `awaiting_entries` first.
@@ -137,6 +141,7 @@ impl Store {
             packs,
             checked: AtomicUsize::new(0),
             pages: Mutex::default(),
+            reads: Semaphore::new(READS_AT_ONCE).into(),
             awaiting_entries: Default::default(),
             clearing: Default::default(),
         });
@@ -212,7 +217,11 @@ impl Store {
         if kept.iter().all(Option::is_some) {
             return Ok(kept.into_iter().flatten().collect());
         }
-        let stored = self.on_disk(move |packs, disk| Ok(packs.holdings(disk, &digests, budget)));
+        let turn = self.reads.clone().acquire_owned().await;
+        let stored = self.on_disk(move |packs, disk| {
+            let _turn = turn;
+            Ok(packs.holdings(disk, &digests, budget))
+        });
         let both = kept.into_iter().zip(stored.await?);
         Ok(both.map(|(kept, stored)| kept.unwrap_or(stored)).collect())
     }

@@ -1,7 +1,8 @@
 //! What one operator's areas hold at a replica takes nothing from the gate, or from another operator.
 
+use futures::FutureExt;
 use protocol::calls::{Call, Fetch, ListEvents, ListReports, Method, ReadStatement, Receive};
-use protocol::{Error, Handler, Held, Span};
+use protocol::{Error, Handler, Held, MOST_UNREAD_BYTES, Span};
 use summary::{Digest, MAX_SUMMARY_BYTES, PERIOD};
 
 use crate::exchange::*;
@@ -81,4 +82,30 @@ async fn uploads_count_against_their_areas_operator() {
     let refusal = take("area:b", 20).err().unwrap();
     assert!(refusal.retry_after().is_some());
     assert!(take("area:c", 20).is_ok());
+}
+
+#[tokio::test]
+async fn the_queue_of_summaries_is_bounded_and_one_operators_leaves_a_place_for_another() {
+    let service = Exchange::new().await.service();
+    let ask = |who: &str| {
+        let admission = service.admit(&caller(who), Method::Submit.path());
+        admission.unwrap().turn.unwrap()(MAX_SUMMARY_BYTES)
+    };
+    let (mut arriving, mut waiting, mut refused) = (Vec::new(), Vec::new(), 0);
+    // An area that isn't enrolled counts as an operator by itself.
+    let crowd = (0..10_000).map(|it| format!("area:x{it}"));
+    for who in std::iter::repeat_n("area:a".into(), 10)
+        .chain(["area:c".into()])
+        .chain(crowd)
+    {
+        let mut turn = ask(&who);
+        match (&mut turn).now_or_never() {
+            Some(Ok(turn)) => arriving.push((who, turn)),
+            Some(Err(refusal)) => refused += usize::from(refusal.retry_after().is_some()),
+            None => waiting.push(turn),
+        }
+    }
+    assert!(arriving.iter().any(|it| it.0 == "area:c"));
+    assert!(waiting.len() * MOST_UNREAD_BYTES <= 256 << 20);
+    assert_eq!(arriving.len() + waiting.len() + refused, 10_011);
 }

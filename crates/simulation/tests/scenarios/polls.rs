@@ -70,3 +70,17 @@ fn the_closing_of_a_gate_does_not_shorten_a_wait_for_its_schedule() {
     let answer = waited.unwrap().unwrap();
     assert!(matches!(answer, Err(Error::NotFound(_))), "{answer:?}");
 }
+
+/// An idle area's heartbeats are 2 s apart, so by themselves they would find the silence too late.
+#[test]
+fn a_leader_that_is_cut_off_at_the_gate_leaves_every_result_in_within_two_seconds() {
+    for seed in 0..20 {
+        let mut world = world(seed, 3);
+        world.run_for(Duration::from_millis(4000 + 100 * seed));
+        let (leader, began) = (world.leader().unwrap(), world.now());
+        world.set_cut(&leader, true);
+        world.run_cycle().unwrap();
+        let took = world.now() - began;
+        assert!(took < Duration::from_secs(2), "seed {seed}: {took:?}");
+    }
+}

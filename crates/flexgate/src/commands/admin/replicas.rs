@@ -114,6 +114,7 @@ impl Command {
                 after_restore,
             } => {
                 crate::privacy::write_in(&backup);
+                registry::yield_the_disk();
                 report(&registry::back_up(&state, &backup, after_restore)?);
             }
             Self::Restore {

@@ -1,4 +1,4 @@
-//! Keeps the allocator from hoarding what the replica has freed.
+//! Settings of the allocator and the kernel that have no safe interface.
 
 #![allow(unsafe_code)]
 
@@ -10,5 +10,17 @@ pub fn share_heaps(count: usize) {
     // SAFETY: it takes no pointers, and only changes where later allocations come from.
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, count as libc::c_int);
+    }
+}
+
+/// Gives this thread, and those that it starts, the lowest ordinary priority for the disk. The idle class
+/// might never get a turn.
+pub fn yield_the_disk() {
+    const THIS_THREAD: [libc::c_int; 2] = [1, 0];
+    const BEST_EFFORT_LAST: libc::c_int = 2 << 13 | 7;
+    let [kind, id] = THIS_THREAD;
+    // SAFETY: it takes no pointers.
+    unsafe {
+        libc::syscall(libc::SYS_ioprio_set, kind, id, BEST_EFFORT_LAST);
     }
 }
