@@ -7,7 +7,7 @@ use summary::Costs;
 
 use crate::day::{Candidate, Day};
 use crate::incumbent::SAVINGS_LEFT;
-use crate::margin::{shortages, true_cost, worst_by_branch};
+use crate::margin::{Lack, Margins, shortages, true_cost, worst_by_branch};
 use crate::network::Model;
 use crate::search::Found;
 use crate::secure::{report, worth_of_higher_limits};
@@ -50,6 +50,15 @@ impl Answer {
 
     pub fn schedule_mut(&mut self) -> &mut Candidate {
         &mut self.found.best
+    }
+
+    /// Call it once the schedule is audited, and before its guards are changed for another solve.
+    pub fn learn_for_start(&mut self, day: &Day) {
+        let Found {
+            start, best, steps, ..
+        } = &mut self.found;
+        let own = start.take().filter(|_| !self.is_strict && best.is_balanced);
+        *start = own.map(|it| it.ended(day, best, *steps));
     }
 
     /// Takes a strict solve's schedule if it has clearly less violation, and otherwise only its proof.
@@ -112,7 +121,13 @@ impl Answer {
         }
     }
 
-    pub fn into_outcome(self, day: &Day, areas: &[Area], haste: Hurry) -> Outcome {
+    pub fn into_outcome(
+        self,
+        day: &Day,
+        areas: &[Area],
+        has_carried_limits: bool,
+        haste: Hurry,
+    ) -> Outcome {
         let is_solved = self.is_solved();
         let is_search_put_off = self.is_search_put_off && !self.found.best.is_lawful();
         let (found, to_money) = (self.found, PERIOD_HOURS * day.model.money);
@@ -127,7 +142,10 @@ impl Answer {
             _ => Ending::Stopped,
         };
         let security = report(day, &best, haste);
-        let higher_limits = worth_of_higher_limits(day, &best, &found.bound.transfer_prices, haste);
+        let higher_limits = match has_carried_limits {
+            true => worth_of_higher_limits(day, &best, &found.bound.transfer_prices, haste),
+            false => 0.0,
+        };
         let (shortages, unforeseen) = shortages(day, &best);
         let guards = best.for_guards();
         let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
@@ -187,12 +205,21 @@ impl Answer {
             security,
             shortages: worst_by_branch(shortages.clone()),
             every_shortage: shortages,
+            lack: Lack {
+                voltages_pu: 0.0,
+                has_unforeseen: !unforeseen.is_empty(),
+            },
             unforeseen,
+            margins: Vec::from_iter(
+                (day.outlooks.iter().map(|it| it.margins.clone())).filter(Margins::are_needed),
+            ),
             voltage_shortages: Vec::new(),
             doubtful_areas: found.doubtful_areas,
             is_search_put_off,
             unpriced_plans: (self.are_plans_unpriced && !day.flexible.is_empty())
                 .then_some((guards - insecurity) * to_money),
+            start: found.start,
+            is_resumed: false,
             steps: found.steps,
             rounds: found.rounds,
         }

@@ -7,12 +7,13 @@ use grid::Complex;
 use crate::area::{AreaSet, Point, Tariff, exchange_in};
 use crate::crew::Crew;
 use crate::joint::Joint;
+use crate::leads::Listener;
 use crate::network::{CLEAR_SHARE, Dispatch, Model, SLIGHT_SHARE, Site, weighed};
 use crate::ramp::{Slopes, Warm, join, join_afresh};
 use crate::secure::{dispatch_securely, dispatch_somehow, scout_plans};
 
 use crate::transmission::Conditions;
-use crate::{Area, Bus, Haste, Hurry, Offer, Rules, Transmission, Violations};
+use crate::{Area, Bus, Haste, HeadStart, Hurry, Offer, Rules, Transmission, Violations};
 
 /// The day's worst violation may be this multiple of what it was, since each solve rounds it anew.
 pub const AS_LARGE: f64 = 1.001;
@@ -26,6 +27,11 @@ pub struct Day<'a> {
     pub flexible: Vec<Flexible<'a>>,
     /// What the other areas exchange, for each period and site.
     pub fixed: Vec<Vec<Complex>>,
+    /// Whether its search should keep a start for a later one, and who else is told of that.
+    pub leaves_start: bool,
+    pub rehearsal: Option<&'a HeadStart>,
+    /// Who is told of the setpoints of these areas as soon as they are fixed.
+    pub listener: Option<(&'a Listener, &'a [Area<'a>])>,
 }
 
 #[derive(Clone, Copy)]
@@ -279,6 +285,9 @@ impl<'a> Day<'a> {
             outlooks,
             flexible,
             fixed,
+            leaves_start: false,
+            rehearsal: None,
+            listener: None,
         }
     }
 

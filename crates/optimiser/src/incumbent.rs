@@ -83,6 +83,11 @@ impl Incumbent {
         self.ask_for_less();
     }
 
+    /// The share of the savings that may be left unproven.
+    pub fn savings_left(&self) -> f64 {
+        self.savings_left
+    }
+
     pub fn ask_for_less(&mut self) {
         self.savings_left = self.savings_left.max(SAVINGS_LEFT[1]);
     }

@@ -5,28 +5,50 @@ use std::sync::{Arc, Mutex};
 
 use grid::matpower::Case;
 
+use crate::HeadStart;
 use crate::network::Saved;
 use crate::transmission::Conditions;
 
 /// The best end of each period that was searched.
 pub(crate) type Ends = Vec<(Conditions<'static>, Saved)>;
 
+/// Takes each area's setpoints, as [`Outcome::setpoints`](crate::Outcome::setpoints) has them.
+pub type Listener = dyn Fn(Vec<Vec<Vec<f64>>>) + Send + Sync;
+
 type Latest = Option<(Case, Arc<Ends>)>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Leads {
     latest: Arc<Mutex<Latest>>,
     rounds: Arc<AtomicU64>,
     is_at_leisure: bool,
+    pub(crate) head_start: Option<Arc<HeadStart>>,
+    pub(crate) listener: Option<Arc<Listener>>,
 }
 
 impl Leads {
     /// The same leads, for a solve that no gate waits for. Only that tries further starts on a large grid.
     pub fn at_leisure(&self) -> Self {
         Self {
-            latest: self.latest.clone(),
-            rounds: self.rounds.clone(),
             is_at_leisure: true,
+            ..self.clone()
+        }
+    }
+
+    /// The same leads, for a solve that may go on from a rehearsal.
+    pub fn with_head_start(&self, head_start: Arc<HeadStart>) -> Self {
+        Self {
+            head_start: Some(head_start),
+            ..self.clone()
+        }
+    }
+
+    /// The same leads, for a solve that tells of its setpoints before it balances the grid around them and checks
+    /// its contingencies. If either goes badly it tells of others, and the schedule need not have any of them.
+    pub fn telling(&self, listener: Arc<Listener>) -> Self {
+        Self {
+            listener: Some(listener),
+            ..self.clone()
         }
     }
 

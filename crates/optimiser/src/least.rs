@@ -8,29 +8,28 @@
 use grid::Complex;
 
 use crate::answer::Answer;
-use crate::area::grouped;
+use crate::attempts::Attempts;
 use crate::crew::Crew;
 use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
 use crate::incumbent::Incumbent;
-use crate::margin::{Foresight, Margins, Voltages, price_plans, where_harmless};
+use crate::margin::Margins;
 use crate::network::{CLEAR_SHARE, GridIterate, Saved, reference_prices, weighed};
 use crate::ramp::Warm;
 use crate::search::search;
 use crate::secure::{
-    Losses, audit, concede, forget_concessions, in_order_of_rank, mend, set_watches,
-    with_fresh_limits, without_guards,
+    Losses, audit, concede, forget_concessions, has_carried_limits, in_order_of_rank, mend,
+    set_watches, without_guards,
 };
 use crate::starts::Starts;
 use crate::straight;
 
 use crate::transmission::Conditions;
 use crate::{
-    Area, Ending, GridState, Haste, Hurry, Leads, Offer, Outcome, Outlook, Rules, Transmission,
+    Area, Ending, GridState, Haste, HeadStart, Hurry, Leads, Outcome, Outlook, Problem, Rules,
+    Transmission,
 };
 
-/// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
-const BUSES_A_THREAD: usize = 20;
 /// The strict penalties, as a multiple of the ordinary ones.
 const STRICTNESS: f64 = 1e3;
 /// They are at least this multiple of what the dearest area's price would make the ordinary ones.
@@ -73,32 +72,21 @@ pub fn optimise_from(
     most_threads: usize,
     haste: Hurry,
 ) -> Outcome {
-    let threads = useful_threads(grid, areas).min(most_threads);
-    let given = (grid, rules);
-    let foresight = Crew::with(threads, |crew| {
-        Foresight::new(crew, given, outlooks, areas, haste)
-    });
-    let voltages = Voltages {
-        given,
+    let problem = Problem {
+        grid,
+        rules,
         outlooks,
         areas,
-        threads,
+        most_threads,
     };
-    let mut outcome = voltages.with_room(haste, |rooms, worths, haste| {
-        foresight.with_margins(haste, |margins, haste| {
-            where_harmless(given, margins, haste, |margins, effort, haste| {
-                let each = margins.iter().enumerate();
-                let margins =
-                    Vec::from_iter(each.map(|(at, it)| it.with_voltages(rooms.get(at), worths)));
-                with_fresh_limits(grid, rules, haste, |rules| {
-                    let day = (outlooks, &margins[..]);
-                    optimise_as_taught(leads, grid, rules, day, areas, threads, (effort, haste))
-                })
-            })
-        })
-    });
-    price_plans(&mut outcome, (grid, rules), outlooks, areas, threads, haste);
-    outcome
+    let start = leads.head_start.as_ref().and_then(|it| it.latest());
+    let rehearsal = None;
+    Attempts {
+        leads,
+        problem,
+        rehearsal,
+    }
+    .solve(start, haste)
 }
 
 /// One solve at the ordinary penalties, with no contingencies and no margins. It shows quickly which limits are hard to keep.
@@ -110,17 +98,20 @@ pub fn probe(
     most_threads: usize,
     haste: Hurry,
 ) -> Outcome {
-    let threads = useful_threads(grid, areas).min(most_threads);
     without_guards(grid, rules, |rules| {
-        let leads = &Leads::default();
-        optimise_as_taught(
-            leads,
+        let problem = Problem {
             grid,
             rules,
-            (outlooks, &[]),
+            outlooks,
             areas,
-            threads,
-            (Effort::Trial, haste),
+            most_threads,
+        };
+        optimise_as_taught(
+            &Leads::default(),
+            (problem, &[]),
+            None,
+            Effort::Trial,
+            haste,
         )
     })
 }
@@ -133,16 +124,22 @@ pub enum Effort {
 }
 
 /// It trusts all that the rules carry from the last cycle.
-fn optimise_as_taught(
+pub fn optimise_as_taught(
     leads: &Leads,
-    grid: &Transmission,
-    rules: &Rules,
-    (outlooks, margins): (&[Outlook], &[Margins]),
-    areas: &[Area],
-    threads: usize,
-    (effort, haste): (Effort, Hurry),
+    (problem, margins): (Problem, &[Margins]),
+    rehearsal: Option<&HeadStart>,
+    effort: Effort,
+    haste: Hurry,
 ) -> Outcome {
-    Crew::with(threads, |crew| {
+    let Problem {
+        grid,
+        rules,
+        outlooks,
+        areas,
+        ..
+    } = problem;
+    let has_carried_limits = has_carried_limits(grid, rules);
+    Crew::with(problem.useful_threads(), |crew| {
         let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
         for (outlook, margins) in outlooks.iter_mut().zip(margins) {
             outlook.margins = margins.clone();
@@ -151,6 +148,11 @@ fn optimise_as_taught(
         let weighted = |outlooks: &[Conditions], weight: f64, haste: Hurry| {
             let mut day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
             day.model.penalties.insecure_per_mva *= weight;
+            day.listener = leads.listener.as_deref().map(|it| (it, areas));
+            day.rehearsal = rehearsal.filter(|_| weight == 1.0);
+            // A slow day that may have to be solved again for room goes on from there.
+            let may_lack_room = weight == 1.0 && straight::suits(&day) && day.has_margins();
+            day.leaves_start = day.rehearsal.is_some() || may_lack_room;
             day.set_restless(false);
             let (mut on_plan, mut saved) = (None, Vec::new());
             let (first, prices) = straight::solve(&day, haste).unwrap_or_else(|| {
@@ -178,14 +180,12 @@ fn optimise_as_taught(
             audit(&day, answer.schedule_mut(), haste);
             mend(&day, answer.schedule_mut(), haste);
 
+            answer.learn_for_start(&day);
             let has_conceded = concede(&day, answer.schedule());
             let losses = Losses::of(answer.schedule());
             answer.unweight_guards(weight);
-            (
-                answer.into_outcome(&day, areas, haste),
-                losses,
-                has_conceded,
-            )
+            let outcome = answer.into_outcome(&day, areas, has_carried_limits, haste);
+            (outcome, losses, has_conceded)
         };
         let once = |outlooks: &[Conditions]| weighted(outlooks, 1.0, haste);
         let solve = |outlooks: &[Conditions]| {
@@ -350,13 +350,4 @@ fn lessen_violation(
     {
         answer.compare_with(day, &plans.repriced(&strict.model, ordinary));
     }
-}
-
-fn useful_threads(grid: &Transmission, areas: &[Area]) -> usize {
-    let sets = areas.iter().filter_map(|area| match area.offer {
-        Offer::Flexible { set, .. } => Some(set),
-        Offer::Fixed(_) => None,
-    });
-    let teams = grouped(sets.collect(), |set| &set.shape).len();
-    teams.max(2 + grid.buses.len() / BUSES_A_THREAD)
 }

@@ -4,18 +4,20 @@
 //! by an interior-point method that follows the problem's shape: areas join periods, and periods
 //! join areas. `docs/internals/optimiser.md` has the equations.
 //!
-//! From the top down: `least` puts violation before cost, `search` decides when to stop, the `roster` puts the areas in teams,
+//! From the top down: `attempts` lists the solves, of which a `head_start` makes most before the gate. `least` puts violation before cost, `search` decides when to stop, the `roster` puts the areas in teams,
 //! `joint` takes a step of the whole `day`, and `area` and `network` are its two halves. `barrier` and `limit` hold the formulas that they share.
 //! `straight` skips the plans on a large grid, and `ramp` joins the periods' generators. `secure` guards the day against contingencies, whose power flows `outage` solves.
 
 mod answer;
 mod area;
+mod attempts;
 mod barrier;
 mod crew;
 mod day;
 mod dense;
 mod direction;
 mod distant;
+mod head_start;
 mod incumbent;
 mod joint;
 mod lanes;
@@ -38,10 +40,13 @@ mod straight;
 mod transmission;
 
 pub use area::{AreaSet, Shape, TEAM, Unusable, grouped};
+pub use head_start::HeadStart;
 pub use leads::Leads;
 pub use least::{optimise, optimise_from, probe};
 pub use network::{Breach, GridState};
-pub use problem::{Area, Contingency, Ending, Haste, Hurry, Offer, Outcome, Prices, Ramp, Rules};
+pub use problem::{
+    Area, Contingency, Ending, Haste, Hurry, Offer, Outcome, Prices, Problem, Ramp, Rules,
+};
 pub use rough::schedule_roughly;
 pub use secure::{Harm, ReactiveBreach, optimise_unguarded, reactive_study};
 pub use summary::Violations;

@@ -151,6 +151,14 @@ impl Soft {
         [&self.under, &self.over].map(|it| [it.slack, it.dual])
     }
 
+    pub fn sides(&self) -> [&Hard; 2] {
+        [&self.under, &self.over]
+    }
+
+    pub fn sides_mut(&mut self) -> [&mut Hard; 2] {
+        [&mut self.under, &mut self.over]
+    }
+
     /// It is yet to be measured.
     pub fn at(stance: &Stance) -> Self {
         let (d_slack, d_dual, value) = (F64s::ZERO, F64s::ZERO, F64s::splat(-1.0));
@@ -247,6 +255,18 @@ impl Soft {
     #[inline(always)]
     pub fn dual<S: Simd>(&self, simd: S) -> F64<S> {
         self.under.dual.load(simd)
+    }
+
+    /// The same, or 0 where it is under this.
+    #[inline(always)]
+    pub fn dual_from<S: Simd>(&self, simd: S, least: f64) -> F64<S> {
+        F64s(
+            self.under
+                .dual
+                .0
+                .map(|it| if it < least { 0.0 } else { it }),
+        )
+        .load(simd)
     }
 
     /// The multiplier of an [`absolute`](Self::absolute) cost, between minus and plus its price.

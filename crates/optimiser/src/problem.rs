@@ -8,8 +8,12 @@ use grid::Complex;
 pub use summary::Prices;
 use summary::{Costs, Miss, Security, Shortage, Violation, VoltageShortage};
 
-use crate::margin::Margin;
-use crate::{AreaSet, Bus, GridState, Violations};
+use crate::head_start::Start;
+use crate::margin::{Lack, Margin, Margins};
+use crate::{AreaSet, Bus, GridState, Outlook, Transmission, Violations, grouped};
+
+/// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
+const BUSES_A_THREAD: usize = 20;
 
 /// What a schedule must keep to, besides each period's own limits. Rows count from 0.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -42,6 +46,28 @@ pub struct Contingency {
     pub dc_lines: Vec<usize>,
 }
 
+/// A day to solve.
+#[derive(Clone, Copy)]
+pub struct Problem<'a> {
+    pub grid: &'a Transmission,
+    pub rules: &'a Rules,
+    pub outlooks: &'a [Outlook],
+    pub areas: &'a [Area<'a>],
+    /// The answer doesn't depend on how many it uses.
+    pub most_threads: usize,
+}
+
+impl Problem<'_> {
+    pub(crate) fn useful_threads(&self) -> usize {
+        let sets = self.areas.iter().filter_map(|area| match area.offer {
+            Offer::Flexible { set, .. } => Some(set),
+            Offer::Fixed(_) => None,
+        });
+        let teams = grouped(sets.collect(), |set| &set.shape).len();
+        (teams.max(2 + self.grid.buses.len() / BUSES_A_THREAD)).min(self.most_threads)
+    }
+}
+
 /// One area, as the scheduler sees it. It has one period for each outlook.
 #[derive(Clone, Copy)]
 pub struct Area<'a> {
@@ -51,6 +77,18 @@ pub struct Area<'a> {
     pub offer: Offer<'a>,
     /// How far forecast error may move its exchange in any period, unless it has a set that says.
     pub miss: Miss,
+}
+
+impl Area<'_> {
+    /// What moves a stand-in's whole set by these P and Q, once it is listed after all the real areas.
+    pub fn shifted_by<'a>(&self, shifts: &'a [Vec<f64>]) -> Area<'a> {
+        Area {
+            bus: self.bus,
+            supply_pu: None,
+            offer: Offer::Fixed(shifts),
+            miss: Miss::default(),
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -162,6 +200,13 @@ pub struct Outcome {
     pub is_search_put_off: bool,
     /// If the plans have yet to be solved without margins, what they are forgiven for guards that are too tight.
     pub(crate) unpriced_plans: Option<f64>,
+    /// Those that its solve had, for each period or for none, and what it lacks of the room that it needs.
+    pub(crate) margins: Vec<Margins>,
+    pub(crate) lack: Lack,
+    /// Where its solve can be resumed, if that was wanted.
+    pub(crate) start: Option<Start>,
+    /// Whether it was found from a [head start](crate::HeadStart).
+    pub is_resumed: bool,
     /// Newton steps of the whole day in all solves, and conjugate-gradient rounds within them.
     pub steps: usize,
     pub rounds: usize,

@@ -15,6 +15,8 @@ const LEAST_WORTH: f64 = 0.01;
 pub struct Roster<'a> {
     pub day: &'a Day<'a>,
     pub teams: Vec<Team<'a>>,
+    /// By site, what a MWh left in store is worth.
+    pub worths: Vec<f64>,
 }
 
 /// Flexible areas that are worked on together, an area to a lane.
@@ -43,6 +45,15 @@ impl<'a> Team<'a> {
 impl<'a> Roster<'a> {
     /// Takes the prices, by period and site, that set what stored energy is worth.
     pub fn new(day: &'a Day<'a>, prices: &[Vec<Complex>]) -> Self {
+        Self::apart_by(day, prices, |_| true)
+    }
+
+    /// The same, with areas of each kind kept together.
+    pub fn apart_by(
+        day: &'a Day<'a>,
+        prices: &[Vec<Complex>],
+        kind: impl Fn(&Flexible) -> bool,
+    ) -> Self {
         let sites = day.model.sites.len();
         let ordinary = day.model.grid.ordinary_mwh() / day.model.money;
         let dearest = if ordinary > 0.0 {
@@ -50,16 +61,17 @@ impl<'a> Roster<'a> {
         } else {
             day.model.dearest_mwh
         };
-        let worths = day.crew.map(0..sites, |site| {
+        let mut worths = day.crew.map(0..sites, |site| {
             let prices = prices.iter().map(|it| it[site].re);
             worth(prices.collect(), dearest)
         });
         let mut areas = day.flexible.clone();
         for area in &mut areas {
             let settled = day.outlooks[0].margins.worths.get(area.index);
-            let worth = settled.map_or(worths[area.site], |it| it / day.model.money);
-            area.tariff.stored = worth / PERIOD_HOURS;
+            settled.inspect(|it| worths[area.site] = *it / day.model.money);
+            area.tariff.stored = worths[area.site] / PERIOD_HOURS;
         }
+        areas.sort_by_key(kind);
         let teams = day
             .crew
             .map(grouped(areas, |it| &it.set.shape), |members| Team {
@@ -69,7 +81,7 @@ impl<'a> Roster<'a> {
                 group: Group::new(members.iter().map(|area| &area.set.shape).collect()),
                 members,
             });
-        Self { day, teams }
+        Self { day, teams, worths }
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Flexible<'a>> {

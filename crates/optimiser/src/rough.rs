@@ -12,7 +12,7 @@ use crate::ramp::Corridors;
 use crate::search::Found;
 use crate::secure::without_guards;
 use crate::transmission::Conditions;
-use crate::{Area, Ending, Hurry, Leads, Outcome, Outlook, Rules, Transmission};
+use crate::{Area, Ending, Hurry, Leads, Outcome, Outlook, Problem, Rules, Transmission};
 
 /// One period in so many is solved with no ramps, for the path that the corridors follow.
 const STRIDE: usize = 8;
@@ -36,7 +36,8 @@ pub fn schedule_roughly(
             }
             let solve = |outlooks: &[Conditions]| {
                 let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
-                Answer::new(&day, on_plan(&day, haste), None).into_outcome(&day, areas, haste)
+                Answer::new(&day, on_plan(&day, haste), None)
+                    .into_outcome(&day, areas, false, haste)
             };
             let either_way = solve(&outlooks);
             match hold_to_one_way(grid, &mut outlooks, &either_way.periods) {
@@ -45,12 +46,13 @@ pub fn schedule_roughly(
             }
         })
     });
-    let voltages = Voltages {
-        given: (grid, rules),
+    let voltages = Voltages(Problem {
+        grid,
+        rules,
         outlooks,
         areas,
-        threads,
-    };
+        most_threads: threads,
+    });
     voltages.name_shortages(outcome)
 }
 
@@ -97,6 +99,7 @@ fn on_plan(day: &Day, haste: Hurry) -> Found {
         best,
         worths: Vec::new(),
         doubtful_areas: Vec::new(),
+        start: None,
         steps: 0,
         rounds: 0,
     }

@@ -3,6 +3,7 @@
 use grid::Complex;
 
 use crate::day::{Candidate, Day};
+use crate::head_start::Start;
 use crate::incumbent::Incumbent;
 use crate::joint::{Bound, Joint};
 use crate::network::PENALTY_LEFT;
@@ -49,6 +50,9 @@ const MOST_AUDITS: usize = 4;
 /// Each review that does allows so many more steps, and each check twice as many.
 const STEPS_A_REVIEW: usize = 5;
 
+/// A rehearsal leaves its waypoint at this multiple of the wanted gap. Any deeper, and new sets would jam there.
+const WAYPOINT_GAP: f64 = 30.0;
+
 /// How one solve of the day ended, in its own money and penalties.
 pub struct Found {
     pub ending: Ending,
@@ -58,7 +62,8 @@ pub struct Found {
     /// Of stored energy, by place among all areas.
     pub worths: Vec<(usize, f64)>,
     pub doubtful_areas: Vec<usize>,
-
+    /// Where it can be resumed, if that was wanted.
+    pub start: Option<Start>,
     pub steps: usize,
     pub rounds: usize,
 }
@@ -67,54 +72,33 @@ pub struct Found {
 pub fn search(
     day: &Day,
     prices: &[Vec<Complex>],
-    mut incumbent: Incumbent,
+    incumbent: Incumbent,
     starts: Warm,
     haste: Hurry,
 ) -> Found {
-    let roster = Roster::new(day, prices);
-    let is_taught = starts.is_taught;
+    let (roster, is_taught) = (Roster::new(day, prices), starts.is_taught);
     let mut joint = Joint::new(&roster, starts);
-    if incumbent.is_empty() || day.is_guarded() || day.has_margins() {
-        joint.price_plans(incumbent.is_empty());
-    }
-    incumbent.bound_by(|best| joint.first_bound(best));
-    if day.is_guarded() {
-        incumbent.allow_for_guards();
-    }
-    let mut search = Search {
-        incumbent,
-        wanted_gap: 0.0,
-        areas: day.flexible.len(),
-        haste: Haste::None,
-        reviewed_gap: day.is_guarded().then_some(0.0),
-        is_taught,
-        finishes_apart: day.finishes_apart(),
-        is_calm: false,
-        late_reviews: 0,
-        reviews: 0,
-        audits: 0,
-        audited: None,
-    };
+    let mut search = Search::new(&roster, &mut joint, incumbent, is_taught);
     search.run(day, &mut joint, haste);
-    let cost_on_plan = search.incumbent.cost_on_plan;
-    let (ending, best, bound) = search.incumbent.finish();
-    Found {
-        ending,
-        best,
-        bound,
-        worths: roster
-            .members()
-            .map(|it| (it.index, it.tariff.stored))
-            .collect(),
-        doubtful_areas: joint.doubtful_areas(),
-
-        cost_on_plan,
-        steps: joint.steps,
-        rounds: joint.rounds,
-    }
+    search.found(&joint)
 }
 
-struct Search {
+/// The same from a waypoint, unless it has tried no proof after so many steps.
+pub fn resume<'a>(
+    roster: &'a Roster<'a>,
+    mut joint: Joint<'a>,
+    incumbent: Incumbent,
+    patience: usize,
+    haste: Hurry,
+) -> Option<Found> {
+    let mut search = Search::new(roster, &mut joint, incumbent, true);
+    search.patience = patience;
+    search.run(roster.day, &mut joint, haste);
+    (!search.is_abandoned).then(|| search.found(&joint))
+}
+
+struct Search<'a> {
+    roster: &'a Roster<'a>,
     incumbent: Incumbent,
     wanted_gap: f64,
     /// How many are flexible.
@@ -130,6 +114,12 @@ struct Search {
     audits: usize,
     /// The best that has been checked whole.
     audited: Option<Candidate>,
+    /// The last step's gap, as that.
+    share_of_savings: Option<f64>,
+    start: Option<Start>,
+    /// It is abandoned if it has tried no proof after so many steps.
+    patience: usize,
+    is_abandoned: bool,
 }
 
 #[derive(PartialEq)]
@@ -140,7 +130,73 @@ enum Halt {
     Abandoned,
 }
 
-impl Search {
+impl<'a> Search<'a> {
+    fn new(
+        roster: &'a Roster<'a>,
+        joint: &mut Joint,
+        mut incumbent: Incumbent,
+        is_taught: bool,
+    ) -> Self {
+        let day = roster.day;
+        if incumbent.is_empty() || day.is_guarded() || day.has_margins() {
+            joint.price_plans(incumbent.is_empty());
+        }
+        incumbent.bound_by(|best| joint.first_bound(best));
+        if day.is_guarded() {
+            incumbent.allow_for_guards();
+        }
+        Self {
+            roster,
+            incumbent,
+            wanted_gap: 0.0,
+            areas: day.flexible.len(),
+            haste: Haste::None,
+            reviewed_gap: day.is_guarded().then_some(0.0),
+            is_taught,
+            finishes_apart: day.finishes_apart(),
+            is_calm: false,
+            late_reviews: 0,
+            reviews: 0,
+            audits: 0,
+            audited: None,
+            share_of_savings: None,
+            start: None,
+            patience: usize::MAX,
+            is_abandoned: false,
+        }
+    }
+
+    fn found(self, joint: &Joint) -> Found {
+        let cost_on_plan = self.incumbent.cost_on_plan;
+        let (ending, best, bound) = self.incumbent.finish();
+        let worths = self.roster.members().map(|it| (it.index, it.tariff.stored));
+        Found {
+            ending,
+            best,
+            bound,
+            worths: worths.collect(),
+            doubtful_areas: joint.doubtful_areas(),
+            start: self.start,
+            cost_on_plan,
+            steps: joint.steps,
+            rounds: joint.rounds,
+        }
+    }
+
+    /// If that is wanted, the first time that it is called after a step.
+    fn leave_start(&mut self, joint: &mut Joint, is_early: bool) {
+        let day = self.roster.day;
+        if let Some(gap) = self
+            .share_of_savings
+            .filter(|_| day.leaves_start && self.start.is_none())
+        {
+            let start = self
+                .start
+                .insert(Start::new(self.roster, joint, gap, is_early));
+            day.rehearsal.inspect(|it| it.leave(start));
+        }
+    }
+
     fn run(&mut self, day: &Day, joint: &mut Joint, haste: Hurry) {
         let [mut multiple, least_multiple] = GAP_MULTIPLES;
         if self.incumbent.is_empty() {
@@ -159,8 +215,10 @@ impl Search {
         while let Some(&fewest_steps) = STEPS_BEFORE_PROOFS.get(failures) {
             let halt = self.step_to_proof(joint, fewest_steps, multiple, pressed);
             if halt == Halt::Abandoned {
+                self.is_abandoned = true;
                 break;
             }
+            self.patience = usize::MAX;
             let best = self.incumbent.best_mut();
             if joint.is_unplanned() && self.haste >= Haste::Spent && !best.is_lawful() {
                 let plans = joint.last_resort(haste);
@@ -279,10 +337,13 @@ impl Search {
         let (mut before, mut waits) = (joint.steps, 0..MOST_WAITS);
         while joint.steps < self.most_steps() {
             if let Some(halt) = self.heed(haste(), joint) {
+                if self.roster.day.rehearsal.is_some() {
+                    self.leave_start(joint, true);
+                }
                 return halt;
             }
             let gap = joint.improve(self.wanted_gap);
-            if !gap.is_finite() {
+            if !gap.is_finite() || joint.steps > self.patience {
                 return Halt::Abandoned;
             }
             let (steps, taken) = (joint.steps, joint.steps - before);
@@ -293,7 +354,12 @@ impl Search {
                 .cost_on_plan()
                 .inspect(|it| self.incumbent.cost_on_plan = *it);
             self.wanted_gap = gap_multiple * self.incumbent.allowance(joint.cost);
-
+            let distance = gap / self.wanted_gap;
+            self.share_of_savings = Some(distance * gap_multiple * self.incumbent.savings_left());
+            self.roster.day.rehearsal.inspect(|it| it.note_step());
+            if distance <= WAYPOINT_GAP {
+                self.leave_start(joint, false);
+            }
             let room = match joint.is_unplanned() {
                 true => SHOWN_SHARE * (self.wanted_gap - gap),
                 false => 0.5 * self.wanted_gap,

@@ -19,18 +19,22 @@ const JOINED: f64 = 1.0;
 /// So many periods go on alone to this gap, for the prices that set the worth of stored energy.
 const PRICED: (usize, f64) = (16, 2e-3);
 
+pub fn suits(day: &Day) -> bool {
+    day.model.grid.is_large() && day.is_intricate()
+}
+
 /// If that suits the day, and gives a schedule. Also returns some periods' prices on plan.
 pub fn solve(day: &Day, haste: Hurry) -> Option<(Found, Vec<Vec<Complex>>)> {
-    if !day.model.grid.is_large() || !day.is_intricate() || haste() >= Haste::Utmost {
+    if !suits(day) || haste() >= Haste::Utmost {
         return None;
     }
-    let (warm, prices) = head_start(day, haste);
+    let (warm, prices) = first_steps(day, haste);
     let found = search(day, &prices, Incumbent::new(Candidate::none()), warm, haste);
     found.best.is_balanced.then_some((found, prices))
 }
 
 /// A period's steps on its own cost a fraction of the whole day's.
-fn head_start<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex>>) {
+fn first_steps<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex>>) {
     let (exchanges, is_taught) = (day.exchanges_with(&[]), day.is_taught());
     if day.is_guarded() && !is_taught {
         scout_plans(day, 0.0, haste);

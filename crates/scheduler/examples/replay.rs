@@ -1,15 +1,16 @@
 //! Times the scheduler's work at the gate on a fleet's real summaries, with no cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+mod replayed;
+
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Parser;
 use flexgate_scheduler::{Earlier, Inputs};
 use jiff::Timestamp;
-use optimiser::{Area, AreaSet, Haste, Leads, Offer, Outcome, Prices, optimise_from};
-use rayon::prelude::*;
+use optimiser::{Haste, Leads, Outcome, optimise_from};
+use replayed::Member;
 use summary::{Basis, Digest, Header, Part, Quality, Schedule, Summary};
 
 /// With ramps or contingencies, each repeat is the next cycle: it starts a period later, from the last one's
@@ -31,47 +32,23 @@ struct Args {
     hurry_s: Option<f64>,
 }
 
-/// An area, and its summary in the form that the registry serves.
-struct Member {
-    settings: grid::Settings,
-    payload: Vec<u8>,
-}
-
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     flexgate_scheduler::grow_heaps_in_large_steps();
     let inputs = Inputs::read(&args.fleet)?;
-    let fleet = read_fleet(&args.fleet, &args.summaries)?;
+    let fleet = replayed::read(&args.fleet, |id| args.summaries.join(id))?;
     let first = fleet.first().context("the fleet has no areas")?;
     let periods = Summary::decode(&first.payload)?.periods;
     let mut outlooks = inputs.outlooks(periods[0].start, periods.len())?;
     let mut rules = inputs.rules(periods[0].start, &Earlier::default());
 
     let started = Instant::now();
-    let prepare = |members: &[Member]| {
-        let summaries = members.iter().map(|m| Summary::decode(&m.payload));
-        let sets = AreaSet::prepare(&summaries.collect::<Result<Vec<_>, _>>()?);
-        let named =
-            |(set, member): (Result<_, _>, &Member)| set.context(member.settings.id.clone());
-        sets.into_iter().zip(members).map(named).collect()
-    };
-    let sets = fleet.par_chunks(48).map(prepare);
-    let sets: Vec<Vec<_>> = sets.collect::<anyhow::Result<_>>()?;
+    let sets = replayed::prepare(&Vec::from_iter(&fleet))?;
     let prepare_s = started.elapsed().as_secs_f64();
-    let connect = |(Member { settings, .. }, set): (&Member, _)| {
-        Ok(Area {
-            bus: inputs
-                .bus(&settings.id)
-                .context("an area has no interface")?,
-            supply_pu: settings.supply_voltage,
-            miss: Default::default(),
-            offer: Offer::Flexible {
-                set,
-                prices: Prices::new(settings.price_per_mwh, settings.price_per_mvarh),
-            },
-        })
-    };
-    let areas = fleet.iter().zip(sets.iter().flatten()).map(connect);
+    let areas = fleet
+        .iter()
+        .zip(&sets)
+        .map(|(it, set)| it.area(&inputs, set));
     let areas: Vec<_> = areas.collect::<anyhow::Result<_>>()?;
 
     let threads = args.threads.unwrap_or_else(rayon::current_num_threads);
@@ -99,10 +76,7 @@ fn main() -> anyhow::Result<()> {
             }
             outlooks.push(outlooks[outlooks.len() - 1].clone());
             outlooks.remove(0);
-            for (period, outlook) in outlooks.iter_mut().enumerate() {
-                outlook.load *= 1.0
-                    + FORECAST_CHANGE * (0.37 * period as f64 + 2.0 * seconds.len() as f64).sin();
-            }
+            replayed::vary(&mut outlooks, FORECAST_CHANGE, 2.0 * seconds.len() as f64);
         }
         outcome
     };
@@ -139,39 +113,4 @@ fn seal(fleet: &[Member], start: Timestamp, outcome: Outcome) -> (f64, f64) {
     let parts = fleet.iter().zip(outcome.setpoints).map(part);
     let bytes = Schedule::new(header, parts.collect()).encode();
     (bytes.len() as f64 / 1e6, started.elapsed().as_secs_f64())
-}
-
-fn read_fleet(fleet: &Path, summaries: &Path) -> anyhow::Result<Vec<Member>> {
-    let folders = std::fs::read_dir(fleet.join("areas"))?.map(|entry| Ok(entry?.path()));
-    let mut folders = folders.collect::<std::io::Result<Vec<_>>>()?;
-    folders.sort();
-    let settings = |folder: &PathBuf| {
-        let settings = grid::Area::read(folder)?.settings;
-        let path = summaries.join(&settings.id).join("summary.json");
-        Ok((
-            path.canonicalize()
-                .with_context(|| path.display().to_string())?,
-            settings,
-        ))
-    };
-    let areas: Vec<_> = folders
-        .par_iter()
-        .map(settings)
-        .collect::<anyhow::Result<_>>()?;
-    let read = |path: PathBuf| {
-        let summary: Summary = serde_json::from_slice(&std::fs::read(&path)?)?;
-        summary.validate()?;
-        Ok((path, summary.encode()))
-    };
-    // Areas may be links to one file.
-    let paths = BTreeSet::from_iter(areas.iter().map(|it| it.0.clone()));
-    let payloads: BTreeMap<_, _> = paths
-        .into_par_iter()
-        .map(read)
-        .collect::<anyhow::Result<_>>()?;
-    let member = |(path, settings)| Member {
-        payload: payloads[&path].clone(),
-        settings,
-    };
-    Ok(areas.into_iter().map(member).collect())
 }

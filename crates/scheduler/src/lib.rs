@@ -23,8 +23,10 @@ mod outputs;
 mod plan;
 mod punctual;
 mod reactive;
+mod rehearsal;
 mod sets;
 mod solver;
+mod stand_ins;
 pub mod study;
 mod supplies;
 mod time;
@@ -114,6 +116,8 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         threads,
         config.clock.is_some(),
     ));
+    let (rehearser, hearer, counts) = (solver.clone(), client.clone(), metrics.clone());
+    tasks.spawn(async move { match rehearser.rehearsals.run(&hearer, &counts).await {} });
     let lookout = Lookout {
         client: client.clone(),
         solver: solver.clone(),

@@ -1,5 +1,5 @@
-//! Follows the fleet while the gate is open. It prepares summaries as they are saved, and begins
-//! the solve once what the gate will freeze is unlikely to change.
+//! Follows the fleet while the gate is open. It prepares summaries as they are saved, has the day rehearsed
+//! meanwhile, and begins the solve once what the gate will freeze is unlikely to change.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use crate::Clock;
 use crate::inputs::InputReader;
 use crate::metrics::Metrics;
+use crate::rehearsal::{Rehearsals, View};
 use crate::sets::Effort;
 use crate::solver::{Solver, digest};
 use crate::time::Time;
@@ -43,7 +44,7 @@ impl Lookout {
     pub async fn follow(&self) -> anyhow::Result<Infallible> {
         let mut seen = self.client.overview().await?;
         let (mut areas, mut to_come) = (BTreeMap::new(), BTreeSet::new());
-        let mut recalled = None;
+        let (mut recalled, mut was_due) = (None, false);
         let mut is_eager = self.is_eager.clone();
         let mut inputs = self.solver.deliveries.changes();
         loop {
@@ -69,17 +70,14 @@ impl Lookout {
                 Some(_) => stretch.is_none(),
                 None => awaited == 0 && *is_eager.borrow(),
             };
+            let frozen = Frozen {
+                cycle: seen.cycle.clone(),
+                refreezes: 0,
+                areas: areas.clone(),
+            };
             if is_open {
-                let (cycle, areas) = (seen.cycle.clone(), areas.clone());
                 let time = is_ripe.then(|| Clock::solve_time(self.clock.as_ref()));
-                self.solver.expect(
-                    Frozen {
-                        cycle,
-                        refreezes: 0,
-                        areas,
-                    },
-                    time,
-                );
+                self.solver.expect(&frozen, time);
             }
             let shared = self.solver.deliveries.shared();
             (self.metrics.solving_ahead)
@@ -96,14 +94,30 @@ impl Lookout {
             let bases = areas.values().map(|area| area.basis);
             let wanted = bases.filter(|basis| is_ripe || !is_open || !is_coarse(*basis));
             let wanted: Vec<_> = wanted.filter_map(digest).collect();
+            let due = shared.inputs().ok().filter(|it| {
+                is_open && *is_eager.borrow() && Rehearsals::is_due(it, areas.len(), awaited)
+            });
+            // A rehearsal should begin with every summary that has come.
+            let was_due = std::mem::replace(&mut was_due, due.is_some());
+            let is_first = due.is_some() && !was_due;
             let effort = match (is_ripe || !is_open, *is_eager.borrow()) {
                 // The standby has time to prepare while it waits to hear that the other is gone.
                 (false, false) => Effort::Fetch,
-                (false, true) if awaited > TEAM => Effort::FullTeams,
+                (false, true) if awaited > TEAM && !is_first => Effort::FullTeams,
                 _ => Effort::All,
             };
             let pause = sleep((PAUSE_AN_AREA * awaited as u32).clamp(PAUSES[0], PAUSES[1]));
-            tokio::join!(self.solver.cache.load(wanted, effort), pause).0?;
+            let load = async {
+                let sets = self.solver.cache.load(wanted, effort).await?;
+                self.solver.rehearsals.show(View {
+                    inputs: due.filter(|_| !self.solver.has_begun(frozen.cycle.number)),
+                    frozen,
+                    sets,
+                    to_come: to_come.clone(),
+                });
+                anyhow::Ok(())
+            };
+            tokio::join!(load, pause).0?;
             tokio::select! {
                 changes = self.client.watch_changes(seen.revision) => seen = changes?,
                 Ok(()) = is_eager.changed() => {}

@@ -17,6 +17,8 @@ pub struct Metrics {
     pub failed_solves: Counter,
     pub solving_ahead: Gauge,
     pub solved_ahead: Counter,
+    pub rehearsals: Counter,
+    pub resumed: Counter,
     pub published: Counter,
     cycle: Gauge,
     on_fallback: Gauge,
@@ -61,6 +63,16 @@ impl Metrics {
             "solved_ahead",
             "Schedules whose solve began before the gate",
             all.solved_ahead,
+        );
+        registry.register(
+            "rehearsals",
+            "Solves of an open gate's day that ran to their end",
+            all.rehearsals,
+        );
+        registry.register(
+            "resumed",
+            "Schedules whose solve went on from a rehearsal",
+            all.resumed,
         );
         registry.register("published", "Schedules that it published", all.published);
         registry.register("cycle", "The cycle of the last schedule", all.cycle);

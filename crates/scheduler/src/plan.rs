@@ -338,25 +338,34 @@ fn connect<'a>(
         .zip(sets)
         .enumerate();
     let connected = members.filter_map(|(index, ((part, area), set))| {
-        let bus = inputs.bus(&part.area)?;
-        let prices = Prices::new(area.terms.price_per_mwh, area.terms.price_per_mvarh);
         let set = set.filter(|_| supplies.cause(index).is_none());
-        let offer = set.map_or(Offer::Fixed(&part.setpoints), |set| Offer::Flexible {
-            set,
-            prices,
-        });
-        let supply_pu = supplies.kept(index);
+        let offer = set.map_or(Offer::Fixed(&part.setpoints), |set| flexible(area, set));
         Some((
             index,
-            Area {
-                bus,
-                supply_pu,
-                offer,
-                miss: misses::unstated(area),
-            },
+            place(inputs, (&part.area, area), supplies.kept(index), offer)?,
         ))
     });
     connected.unzip()
+}
+
+pub fn flexible<'a>(area: &FrozenArea, set: &'a AreaSet) -> Offer<'a> {
+    let prices = Prices::new(area.terms.price_per_mwh, area.terms.price_per_mvarh);
+    Offer::Flexible { set, prices }
+}
+
+/// `None` if it has no bus.
+pub fn place<'a>(
+    inputs: &Inputs,
+    (id, area): (&str, &FrozenArea),
+    supply_pu: Option<[f64; 2]>,
+    offer: Offer<'a>,
+) -> Option<Area<'a>> {
+    Some(Area {
+        bus: inputs.bus(id)?,
+        supply_pu,
+        offer,
+        miss: misses::unstated(area),
+    })
 }
 
 #[cfg(test)]

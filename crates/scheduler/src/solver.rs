@@ -1,5 +1,5 @@
 //! Runs the optimiser, at the gate or ahead of it. A solve that began ahead is used only if the
-//! gate froze the very problem that it was given, so it never changes the schedule.
+//! gate froze the very problem that it was given, and either may go on from a rehearsal.
 
 use std::future::pending;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -17,6 +17,7 @@ use crate::deliveries::Deliveries;
 use crate::earlier::Recall;
 use crate::plan::Plan;
 use crate::punctual::{Allowance, solve_in_time};
+use crate::rehearsal::Rehearsals;
 use crate::sets::Cache;
 use crate::{Inputs, plan};
 
@@ -24,6 +25,7 @@ pub struct Solver {
     pub deliveries: Arc<Deliveries>,
     pub cache: Cache,
     pub recall: Arc<Recall>,
+    pub rehearsals: Rehearsals,
     threads: usize,
     /// Without one, a solve waits for every summary.
     has_deadline: bool,
@@ -64,15 +66,16 @@ impl Solver {
         threads: usize,
         has_deadline: bool,
     ) -> Self {
-        let ahead = Mutex::default();
+        let (ahead, recall, leads) = (Mutex::default(), Arc::new(recall), Arc::<Leads>::default());
         Self {
             deliveries,
             cache,
-            recall: recall.into(),
+            rehearsals: Rehearsals::new(recall.clone(), leads.clone(), threads),
+            recall,
             threads,
             has_deadline,
             ahead,
-            leads: Arc::default(),
+            leads,
             taken: Arc::default(),
             latest: Mutex::default(),
         }
@@ -80,15 +83,15 @@ impl Solver {
 
     /// Takes what an open gate would freeze now. It stops a solve of anything else, and with a
     /// time for it, begins this one.
-    pub fn expect(&self, frozen: Frozen, time: Option<Duration>) {
+    pub fn expect(&self, frozen: &Frozen, time: Option<Duration>) {
         let (Ok(inputs), mut ahead) = (self.deliveries.shared().inputs(), self.ahead()) else {
             return;
         };
-        ahead.job.take_if(|job| !job.is_for(&inputs, &frozen));
+        ahead.job.take_if(|job| !job.is_for(&inputs, frozen));
         if let Some(time) =
             time.filter(|_| ahead.job.is_none() && frozen.cycle.number != ahead.closed)
         {
-            ahead.job = Some(self.begin(inputs, frozen.into(), time));
+            ahead.job = Some(self.begin(inputs, frozen.clone().into(), time));
         }
     }
 
@@ -121,6 +124,12 @@ impl Solver {
             .await
     }
 
+    /// Whether this cycle's own solve has begun.
+    pub fn has_begun(&self, cycle: u64) -> bool {
+        let ahead = self.ahead();
+        ahead.job.is_some() || ahead.closed == cycle
+    }
+
     pub fn last_took(&self) -> Duration {
         *self.taken.lock().expect("no holder panics")
     }
@@ -137,6 +146,7 @@ impl Solver {
         let (leads, recall, is_latest) =
             (self.leads.clone(), self.recall.clone(), self.supersede());
         let allowance = Arc::new(Allowance::new(began + time));
+        let head_start = self.rehearsals.end(&frozen);
         let job = Job {
             inputs: inputs.clone(),
             frozen: frozen.clone(),
@@ -169,7 +179,7 @@ impl Solver {
                 let solve = |haste: Hurry| match &given {
                     Ok((sets, earlier)) => {
                         let leads = if is_first.get() {
-                            &*leads
+                            &leads.with_head_start(head_start.clone())
                         } else {
                             &leads.at_leisure()
                         };

@@ -26,7 +26,9 @@ pub fn passed(case: &Case, periods: &[GridState]) -> Vec<String> {
         let change = |[before, after]: &[GridState; 2]| {
             (after.generation[*row] - before.generation[*row]).im.abs()
         };
-        let most = unit.ramps[3].map(|it| it * PERIOD.as_mins() as f64);
+        // RTS-GMLC repeats its MW a minute in all four columns, and states nothing of Q.
+        let stated = unit.ramps[3].filter(|_| unit.ramps != [unit.ramps[3]; 4]);
+        let most = stated.map(|it| it * PERIOD.as_mins() as f64);
         most.is_some_and(|mvar| {
             periods
                 .array_windows()

@@ -25,7 +25,7 @@ pub struct FacetIterate<'a> {
     pub relaxation: f64,
     /// The last direction that aimed at zero.
     predictor: Table,
-    duals: Duals,
+    pub(super) duals: Duals,
 }
 
 /// One row's slack and multiplier, and their changes along a direction.
@@ -52,12 +52,18 @@ impl<'a> FacetIterate<'a> {
                 }
             }
         });
-        let predictor = zeros(facets);
+        Self {
+            relaxation,
+            ..Self::at(facets, point, duals)
+        }
+    }
+
+    pub fn at(facets: &'a Facets, point: Table, duals: Duals) -> Self {
         Self {
             facets,
             point,
-            relaxation,
-            predictor,
+            relaxation: 0.0,
+            predictor: zeros(facets),
             duals,
         }
     }
@@ -157,6 +163,16 @@ impl<'a> FacetIterate<'a> {
             value.reduce_sum()
         });
         (value, gradients)
+    }
+
+    /// The normals, summed by their multipliers.
+    pub fn forces(&self) -> Table {
+        let mut forces = zeros(self.facets);
+        let (vectors, aim) = (([&self.point], self.facets.joined), Aim::default());
+        dispatch!(simd => {
+            self.sweep(simd, vectors, aim, Some(&mut forces), #[inline(always)] |_, change| change.now[1])
+        });
+        forces
     }
 
     /// The push that comes of taking back the relaxation.

@@ -30,7 +30,7 @@ pub struct GroupIterate<'a> {
     /// The facets' push for each unit of an aim's target, and of its correction.
     pub(super) pushes: [Table; 2],
     /// The part of the pull that no aim changes.
-    steady_pulls: Table,
+    pub(super) steady_pulls: Table,
     pub(super) aims: Vec<Option<Aim>>,
     /// For each period, what the areas pay for P and Q.
     pub prices: Vec<C64s>,

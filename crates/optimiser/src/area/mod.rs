@@ -6,6 +6,7 @@ mod facets;
 mod group;
 mod iterate;
 mod layout;
+mod mark;
 mod response;
 mod scaling;
 mod shape;
@@ -15,6 +16,8 @@ mod system;
 mod table;
 mod triangle;
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use grid::Complex;
 use summary::Summary;
 
@@ -22,6 +25,7 @@ pub(crate) use bound::Care;
 pub(crate) use group::Group;
 pub use group::{TEAM, grouped};
 pub(crate) use iterate::{Bends, GroupIterate};
+pub(crate) use mark::Mark;
 pub(crate) use response::{Elasticity, Response};
 pub use shape::Shape;
 
@@ -65,7 +69,11 @@ pub(crate) struct Tariff {
 pub struct AreaSet {
     pub(crate) shape: Shape,
     points: start::Points,
+    /// No other set of this process has it.
+    id: u64,
 }
+
+static SETS_MADE: AtomicU64 = AtomicU64::new(0);
 
 impl AreaSet {
     /// Takes summaries that pass [`Summary::validate`]. No set depends on the other summaries.
@@ -94,7 +102,11 @@ impl AreaSet {
             let set = match points {
                 None => Err(Unusable::Empty),
                 Some(it) if !is_sane(&it.centre) || !is_sane(&it.nearest) => Err(Unusable::Endless),
-                Some(points) => Ok(Self { shape, points }),
+                Some(points) => Ok(Self {
+                    shape,
+                    points,
+                    id: SETS_MADE.fetch_add(1, Ordering::Relaxed),
+                }),
             };
             (name, set)
         };
@@ -109,6 +121,11 @@ impl AreaSet {
     /// The setpoints that are as near its plan as it allows.
     pub fn on_plan(&self) -> Vec<Vec<f64>> {
         self.setpoints(self.nearest())
+    }
+
+    /// Each period's P and Q on plan, whether or not the set holds them.
+    pub fn plans(&self) -> &[Complex] {
+        &self.shape.plans
     }
 
     pub fn periods(&self) -> usize {

@@ -9,7 +9,7 @@ use super::{AreaSet, Point, Tariff};
 use crate::barrier::{Aim, BOUNDARY_SHARE};
 use crate::lanes::C64s;
 
-const MOST_STEPS: usize = 60;
+pub(super) const MOST_STEPS: usize = 60;
 /// The barrier that finds the inside, as a share of the area's size.
 const INSIDE_BARRIER: f64 = 0.05;
 /// The centre's barrier, as a share of what the area's whole size would cost at the flat price.

@@ -16,6 +16,7 @@ mod review;
 mod surplus;
 mod team;
 mod unplanned;
+mod waypoint;
 
 use coupling::{Changes, reconcile};
 use pace::Pace;
@@ -24,6 +25,7 @@ use periods::Periods;
 pub use proof::Bound;
 use team::TeamIterate;
 use unplanned::Unplanned;
+pub use waypoint::Waypoint;
 
 use crate::barrier::{Aim, Gap, Reach};
 use crate::day::Day;

@@ -28,6 +28,7 @@ const MOST_ROUNDS: [usize; 3] = [14, 30, 60];
 /// The end is near at this multiple of the wanted gap.
 const NEAR_THE_END: f64 = 100.0;
 
+#[derive(Clone)]
 pub struct Pace {
     pub damping: f64,
     pub most_rounds: usize,

@@ -16,6 +16,9 @@ use crate::secure::Key;
 const BARRIER_SHARE: f64 = 0.25;
 /// Rounding in all of the areas' bounds may take this share of what may be left unproven, and so may the grid's gradients.
 const HARMLESS_SHARE: f64 = 0.2;
+/// Plans that aren't solved pay for a margin at the schedule's own price, unless that is this share of its penalty.
+/// Forgiving them every margin would hide all savings, since margins may cost several times those.
+const PENAL_SHARE: f64 = 0.5;
 
 /// A lower bound on the cost of an hour of each period.
 pub struct Bound {
@@ -78,12 +81,16 @@ impl Joint<'_> {
         let exchanges = day.crew.map(0..day.outlooks.len(), |period| {
             day.exchanges(period, roster.members().map(|it| it.site).zip(&points))
         });
+        let moved = Vec::from_iter(roster.members().map(|it| it.index).zip(points));
+        if let Some((listener, areas)) = day.listener.filter(|_| day.is_guarded()) {
+            listener(day.setpoints(areas, &moved));
+        }
         let periods = self.carry(&exchanges, has_time, haste)?;
         let mut found = Candidate::new(periods, costs.iter().sum());
-        for (area, point) in roster.members().zip(points) {
-            found.spent += area.worth_on_plan() - area.tariff.stored * area.set.stored_mwh(&point);
-            found.moved.push((area.index, point));
+        for (area, (_, point)) in roster.members().zip(&moved) {
+            found.spent += area.worth_on_plan() - area.tariff.stored * area.set.stored_mwh(point);
         }
+        found.moved = moved;
         Some(found)
     }
 
@@ -134,10 +141,15 @@ impl Joint<'_> {
         let teams = day
             .crew
             .map(&mut self.teams, |team| team.least_cost(&prices, care));
+        let least_share = if self.is_unplanned() {
+            PENAL_SHARE
+        } else {
+            0.0
+        };
         let periods = day.crew.map(self.periods.iter(), |period| {
             let bound = period.grid.lower_bound_with(&day.fixed[period.index]);
             let has_margins = day.outlooks[period.index].margins.exist();
-            let rent = has_margins.then(|| period.grid.rent_of_margins());
+            let rent = has_margins.then(|| period.grid.rent_of_margins(least_share));
             (bound, period.grid.gain_from_losses(), rent)
         });
         let of_ramps = self.periods.ramps.as_ref().map_or(0.0, Ramps::lagrangian);

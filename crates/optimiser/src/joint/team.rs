@@ -3,9 +3,9 @@
 use grid::Complex;
 
 use super::corrector;
-use crate::area::{Bends, Care, GroupIterate, Response};
+use crate::area::{Bends, Care, GroupIterate, Mark, Response};
 use crate::barrier::{Aim, Reach};
-use crate::lanes::C64s;
+use crate::lanes::{C64s, pairs_by_lane};
 use crate::roster::Team;
 
 /// How much of the way to a boundary an area's step may go. With thousands of limits, one that is
@@ -42,10 +42,59 @@ impl<'a> TeamIterate<'a> {
         next: Next,
         drifts: &mut [C64s],
     ) -> Self {
-        let mut areas =
+        let areas =
             GroupIterate::at_centres(&team.group, &team.offers(), team.series(prices), next.0);
         let bends = areas.bends();
-        let (response, predicted) = begin_step(&mut areas, &bends, next, drifts);
+        Self::of(team, areas, &bends, next, drifts)
+    }
+
+    /// Takes the marks by place among all areas. One with a new set catches up alone with where the last had got to,
+    /// and one with no mark, with the grid's prices. Either then has at least the barrier that is given.
+    pub fn resumed(
+        team: &'a Team<'a>,
+        prices: &[Vec<Complex>],
+        (marks, least): (&[Option<Mark>], f64),
+        next: Next,
+        drifts: &mut [C64s],
+    ) -> Self {
+        let marks = Vec::from_iter(team.members.iter().map(|it| marks.get(it.index)?.as_ref()));
+        let prices = team.series(prices);
+        let felt = prices.iter().enumerate().map(|(period, own)| {
+            let mark = |lane: usize| *marks.get(lane)?;
+            pairs_by_lane(|lane| mark(lane).map_or(own.lane(lane), |it| it.prices[period]))
+        });
+        let barrier = |mark: &Option<&Mark>| mark.map_or(least, |it| it.barrier.max(least));
+        let most = marks.iter().map(barrier).fold(0.0, f64::max);
+        let mut areas = GroupIterate::at_centres(&team.group, &team.offers(), felt.collect(), most);
+        let mut barriers = Vec::new();
+        for (lane, (area, mark)) in team.members.iter().zip(&marks).enumerate() {
+            let own = mark.filter(|it| it.is_of(area.set));
+            own.inspect(|it| areas.go_to(lane, it));
+            barriers.push(own.is_none().then(|| barrier(mark)));
+        }
+        let bends = areas.catch_up(barriers);
+        areas.prices = prices;
+        Self::of(team, areas, &bends, next, drifts)
+    }
+
+    /// In order of its members.
+    pub fn marks(&self) -> Vec<Mark> {
+        let barriers = self
+            .predicted
+            .iter()
+            .map(|it| it.gap().now / it.gap().limits as f64);
+        let sets = self.team.members.iter().map(|it| it.set);
+        self.areas.marks(sets.zip(barriers))
+    }
+
+    fn of(
+        team: &'a Team<'a>,
+        mut areas: GroupIterate<'a>,
+        bends: &Bends,
+        next: Next,
+        drifts: &mut [C64s],
+    ) -> Self {
+        let (response, predicted) = begin_step(&mut areas, bends, next, drifts);
         Self {
             team,
             areas,

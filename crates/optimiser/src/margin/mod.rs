@@ -7,13 +7,15 @@ mod foresight;
 mod give_way;
 mod headroom;
 mod plans;
+mod room;
 mod shortage;
 mod sums;
 mod voltage;
 
-pub use foresight::Foresight;
+pub use foresight::foreseen;
 pub use give_way::where_harmless;
 pub use plans::{price_plans, true_cost};
+pub use room::{Lack, with_room};
 pub use shortage::{shortages, worst_by_branch};
 pub use sums::margins;
 pub use voltage::Voltages;
@@ -120,18 +122,45 @@ pub struct Margins {
     pub worths: Arc<[f64]>,
 }
 
+impl std::fmt::Debug for Margins {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.kept.fmt(out)
+    }
+}
+
 impl Margins {
     /// Whether the solve keeps any.
     pub fn exist(&self) -> bool {
         !self.kept.is_empty() || !self.voltages.is_empty()
     }
 
-    pub fn with_voltages(&self, room: Option<&voltage::Room>, worths: &Arc<[f64]>) -> Self {
+    pub fn are_needed(&self) -> bool {
+        !self.needed.is_empty()
+    }
+
+    fn with_voltages(self, voltages: voltage::Room, worths: &Arc<[f64]>) -> Self {
+        let worths = worths.clone();
         Self {
-            voltages: room.cloned().unwrap_or_default(),
-            worths: worths.clone(),
-            ..self.clone()
+            voltages,
+            worths,
+            ..self
         }
+    }
+
+    pub fn with_voltages_of(&self, other: &Self) -> Self {
+        (self.clone()).with_voltages(other.voltages.clone(), &other.worths)
+    }
+
+    /// With none given up.
+    pub fn of_branches(&self) -> Self {
+        Self {
+            kept: self.needed.clone(),
+            ..self.given_up()
+        }
+    }
+
+    fn needs_as_much_as(&self, other: &Self) -> bool {
+        self.needed == other.needed && self.voltages == other.voltages
     }
 
     /// What the solve keeps under this bus's voltage and over it, within this range.
@@ -175,6 +204,32 @@ impl Margins {
             needed,
             ..self.clone()
         }
+    }
+
+    pub fn has_voltages(&self) -> bool {
+        !self.voltages.is_empty()
+    }
+
+    /// Keeps as much for headroom as `earlier` did, gives up what that did, and keeps room for the voltages' `needs` if that kept any.
+    pub fn with_choices_of(mut self, earlier: &Self, needs: Option<&[[f64; 2]]>) -> Self {
+        let each = self.needed.iter().enumerate().map(|(place, own)| {
+            let plain = earlier.misses.branches.get(place).map(|it| it.margin);
+            own.swept(plain.unwrap_or_default().short_of(earlier.needed(place)))
+        });
+        self.needed = each.collect();
+        if let Some(needs) = needs.filter(|_| earlier.has_voltages()) {
+            self.voltages = voltage::refitted(&earlier.voltages, needs);
+        }
+        self.giving_way_as(earlier)
+    }
+
+    pub fn giving_way_as(mut self, earlier: &Self) -> Self {
+        let each = self.needed.iter().enumerate().map(|(place, own)| {
+            let gave_way = earlier.kept(place) != earlier.needed(place);
+            if gave_way { Margin::default() } else { *own }
+        });
+        self.kept = each.collect();
+        self
     }
 
     /// For each branch, about the most that it may need after any trip: its own, and that of what trips.

@@ -7,7 +7,7 @@ use crate::crew::Crew;
 use crate::day::{Candidate, Day};
 use crate::secure::set_watches;
 use crate::transmission::Conditions;
-use crate::{Area, Haste, Hurry, Outcome, Outlook, Rules, Transmission};
+use crate::{Haste, Hurry, Outcome, Problem};
 
 /// Less than this past all of a day's guards is rounding.
 const ROUNDING_MVA: f64 = 1e-3;
@@ -20,14 +20,14 @@ pub fn true_cost(day: &Day, plans: &Candidate) -> Option<f64> {
 }
 
 /// Solves such plans again with no margins, if there is time. Otherwise a lower bound stands for them.
-pub fn price_plans(
-    outcome: &mut Outcome,
-    (grid, rules): (&Transmission, &Rules),
-    outlooks: &[Outlook],
-    areas: &[Area],
-    threads: usize,
-    haste: Hurry,
-) {
+pub fn price_plans(outcome: &mut Outcome, problem: Problem, haste: Hurry) {
+    let Problem {
+        grid,
+        rules,
+        outlooks,
+        areas,
+        ..
+    } = problem;
     let haste: Hurry = &|| match haste() {
         Haste::None => Haste::None,
         _ => Haste::Cancelled,
@@ -35,7 +35,7 @@ pub fn price_plans(
     let Some(forgiven) = outcome.unpriced_plans.filter(|_| haste() == Haste::None) else {
         return;
     };
-    let cost = Crew::with(threads, |crew| {
+    let cost = Crew::with(problem.useful_threads(), |crew| {
         let mut outlooks = Vec::from_iter(outlooks.iter().map(Conditions::from));
         set_watches(crew, grid, rules, &mut outlooks);
         let day = Day::new(crew, grid, rules, &outlooks, areas, 1.0);

@@ -99,12 +99,13 @@ impl<'a> Flows<'a> {
         sum.reduce_sum()
     }
 
-    /// Its margins, at its limits' multipliers.
+    /// Its margins, at those of its limits' multipliers that are at least this.
     #[inline(always)]
-    pub fn rent<S: Simd>(&self, simd: S) -> f64 {
+    pub fn rent<S: Simd>(&self, simd: S, least: f64) -> f64 {
         let [first, second] = &self.limits;
-        (self.margin(simd, 0) * first.dual(simd) + self.margin(simd, 1) * second.dual(simd))
-            .reduce_sum()
+        (self.margin(simd, 0) * first.dual_from(simd, least)
+            + self.margin(simd, 1) * second.dual_from(simd, least))
+        .reduce_sum()
     }
 
     pub fn clear_tolls(&mut self) {

@@ -400,10 +400,14 @@ impl Guards {
         sum
     }
 
-    /// Their margins, at their multipliers.
-    pub fn rent<S: Simd>(&self, simd: S) -> f64 {
+    /// Their margins, at those multipliers that are at least this, times their weights.
+    pub fn rent<S: Simd>(&self, simd: S, least: f64) -> f64 {
         let duals = self.limits.iter().flat_map(|it| it.dual(simd).to_array());
-        let each = self.rows.iter().zip(duals);
+        let each = self
+            .rows
+            .iter()
+            .zip(duals)
+            .filter(|it| it.1 >= least * it.0.weight);
         each.map(|(row, dual)| row.margin * dual).sum()
     }
 

@@ -76,11 +76,22 @@ impl<'a> GridIterate<'a> {
         exchanges: Vec<Complex>,
         barrier: f64,
     ) -> Self {
+        Self::laid_out_as(None, model, outlook, exchanges, barrier)
+    }
+
+    /// The same. It keeps these guards' matrix if that has room for its own.
+    pub(super) fn laid_out_as(
+        last: Option<&Guards>,
+        model: &'a Model<'a>,
+        outlook: &Conditions,
+        exchanges: Vec<Complex>,
+        barrier: f64,
+    ) -> Self {
         let islands = model.grid.islands(outlook);
         let guards = outlook
             .watch
             .as_ref()
-            .map(|it| Guards::new(model, it.guards(), None));
+            .map(|it| Guards::new(model, it.guards(), last));
         let size = guards
             .as_ref()
             .map_or(islands.len(), |_| model.grid.all_nodes());

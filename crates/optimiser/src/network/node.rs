@@ -119,11 +119,13 @@ impl Nodes {
         sum.reduce_sum()
     }
 
-    /// Its margins, at its limits' multipliers.
+    /// Its margins, at those of its limits' multipliers that are at least this.
     #[inline(always)]
-    pub fn rent<S: Simd>(&self, simd: S) -> f64 {
+    pub fn rent<S: Simd>(&self, simd: S, least: f64) -> f64 {
         let [below, above] = self.margins(simd);
-        (below * self.limits[0].dual(simd) + above * self.limits[1].dual(simd)).reduce_sum()
+        (below * self.limits[0].dual_from(simd, least)
+            + above * self.limits[1].dual_from(simd, least))
+        .reduce_sum()
     }
 
     /// Evaluates the limits and the balances, given what is drawn besides the load and the shunt.

@@ -79,6 +79,20 @@ impl GridIterate<'_> {
 }
 
 impl Model<'_> {
+    /// Goes on from there under these conditions, which must have the same equipment.
+    pub fn resume(&self, saved: &Saved, outlook: &Conditions) -> GridIterate<'_> {
+        let (guards, exchanges) = (saved.guards.as_ref(), saved.exchanges.clone());
+        let mut it = GridIterate::laid_out_as(guards, self, outlook, exchanges, 1.0);
+        it.stand_as(saved, 1.0, 1.0);
+        for (outputs, (_, levels)) in it.outputs.iter_mut().zip(&saved.outputs) {
+            outputs.set_levels(levels, 1.0);
+        }
+        [it.damping, it.least_damping, it.least_barrier] = saved.restraints;
+        it.measure();
+        it.start_guards(it.barrier(), guards);
+        it
+    }
+
     /// The grid and its equipment must be the same, and the penalties no lower. Prices that
     /// `follow_penalties` rise with them, as a violation's do. Others keep their worth.
     pub fn restore(

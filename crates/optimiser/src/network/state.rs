@@ -134,14 +134,27 @@ impl GridIterate<'_> {
         ]
     }
 
-    /// What [the bound](Self::lower_bound) would lose if no margins were kept.
-    pub fn rent_of_margins(&self) -> f64 {
-        let flows = self.flows.iter().map(|it| dispatch!(simd => it.rent(simd)));
+    /// What [the bound](Self::lower_bound) would lose if no margins were kept, of those whose prices are at least this share of their penalties.
+    pub fn rent_of_margins(&self, share: f64) -> f64 {
+        let penalties = self.model.penalties;
+        let [of_flows, of_guards, of_nodes] = [
+            penalties.overload_per_mva,
+            penalties.insecure_per_mva,
+            penalties.voltage_per_pu / PER_PU,
+        ]
+        .map(|it| share * it);
+        let flows = self
+            .flows
+            .iter()
+            .map(|it| dispatch!(simd => it.rent(simd, of_flows)));
         let guards = self
             .guards
             .iter()
-            .map(|it| dispatch!(simd => it.rent(simd)));
-        let nodes = self.nodes.iter().map(|it| dispatch!(simd => it.rent(simd)));
+            .map(|it| dispatch!(simd => it.rent(simd, of_guards)));
+        let nodes = self
+            .nodes
+            .iter()
+            .map(|it| dispatch!(simd => it.rent(simd, of_nodes)));
         flows.chain(guards).chain(nodes).sum()
     }
 

@@ -22,6 +22,22 @@ pub struct Warm<'a> {
 }
 
 impl<'a> Warm<'a> {
+    /// Where the solve of a day with the same equipment had got to.
+    pub fn at(day: &'a Day<'a>, footing: &Footing) -> Self {
+        let each = day.outlooks.iter().zip(footing);
+        let mut periods = (day.crew).map(each, |(outlook, it)| day.model.resume(&it.grid, outlook));
+        let mut ramps = day.slopes.can_bind.then(|| Ramps::new(day, &mut periods));
+        if let Some(ramps) = &mut ramps {
+            ramps.load(&mut periods, footing);
+        }
+        Self {
+            periods,
+            ramps,
+            is_taught: true,
+            is_exact: false,
+        }
+    }
+
     fn new(day: &'a Day<'a>, mut periods: Vec<GridIterate<'a>>, footing: Option<&Footing>) -> Self {
         let each = periods.iter_mut().zip(footing.into_iter().flatten());
         day.crew

@@ -25,7 +25,7 @@ use grid::Complex;
 use band::{Band, Block, in_lanes};
 pub use chain::Chain;
 pub use corridor::Corridors;
-use footing::{Foothold, Footing};
+pub use footing::{Foothold, Footing};
 pub use join::{Warm, join, join_afresh};
 use link::{Account, Link};
 pub use slopes::Slopes;

@@ -15,7 +15,7 @@ use crate::{Ending, Haste, Hurry, Outcome, Rules, Transmission};
 /// A large grid isn't solved again to gain less than this share of its cost.
 const SLIGHT_GAIN: f64 = 1e-3;
 
-/// Takes an audited schedule, and its bound's [prices](crate::joint::Bound::transfer_prices). With nothing carried it is 0.
+/// Takes an audited schedule, and its bound's [prices](crate::joint::Bound::transfer_prices).
 pub fn worth_of_higher_limits(
     day: &Day,
     schedule: &Candidate,
@@ -23,9 +23,6 @@ pub fn worth_of_higher_limits(
     haste: Hurry,
 ) -> f64 {
     let (grid, rules) = (day.model.grid, day.model.rules);
-    if rules.carried.is_none() {
-        return 0.0;
-    }
     if prices.is_empty() || !schedule.is_balanced {
         return f64::INFINITY;
     }
@@ -66,6 +63,25 @@ pub fn worth_of_higher_limits(
     periods.concat().iter().sum()
 }
 
+pub fn has_carried_limits(grid: &Transmission, rules: &Rules) -> bool {
+    (rules.carried.as_ref()).is_some_and(|it| decode(grid, rules, &it.0).forget_transfers())
+}
+
+/// Its own proof took the carried limits for facts. Returns whether any binds.
+pub fn discount_limits(grid: &Transmission, rules: &Rules, outcome: &mut Outcome) -> bool {
+    let (costs, worth) = (&mut outcome.costs, outcome.worth_of_higher_limits);
+    if worth == 0.0 || !decode(grid, rules, &outcome.security.carried).is_limited() {
+        return false;
+    }
+    let bound = outcome.cost_floor.max(costs.cost_lower_bound - worth);
+    costs.cost_lower_bound = costs.cost_lower_bound.min(bound);
+    let is_slight = worth <= SAVINGS_LEFT[0] * (costs.cost_on_plan - costs.cost);
+    if outcome.ending == Ending::Optimal && !is_slight {
+        outcome.ending = Ending::Stopped;
+    }
+    true
+}
+
 pub fn with_fresh_limits(
     grid: &Transmission,
     rules: &Rules,
@@ -73,40 +89,35 @@ pub fn with_fresh_limits(
     solve: impl Fn(&Rules) -> Outcome,
 ) -> Outcome {
     let mut first = solve(rules);
-    let Some((bytes, later)) = &rules.carried else {
+    let (own_bound, own_ending) = (first.costs.cost_lower_bound, first.ending);
+    let is_limited = discount_limits(grid, rules, &mut first);
+    let is_slight =
+        grid.is_large() && first.worth_of_higher_limits <= SLIGHT_GAIN * first.costs.cost.abs();
+    let carried = rules.carried.as_ref();
+    let Some((bytes, later)) =
+        carried.filter(|_| is_limited && !is_slight && haste() == Haste::None)
+    else {
         return first;
     };
     let mut legacy = decode(grid, rules, bytes);
-    if !(legacy.forget_transfers() && decode(grid, rules, &first.security.carried).is_limited()) {
+    legacy.forget_transfers();
+    let fresh = solve(&Rules {
+        // Where a limit is found depends on the other guards, so only a large grid keeps those.
+        carried: (grid.is_large()).then(|| (encode(grid, rules, &legacy), *later)),
+        ..rules.clone()
+    });
+    if !is_as_lawful(&fresh, &first) {
         return first;
     }
-    let (costs, worth) = (first.costs, first.worth_of_higher_limits);
-    let mut bound = first.cost_floor.max(costs.cost_lower_bound - worth);
-    let mut is_optimal = worth <= SAVINGS_LEFT[0] * (costs.cost_on_plan - costs.cost);
-    if haste() == Haste::None && !(grid.is_large() && worth <= SLIGHT_GAIN * costs.cost.abs()) {
-        let fresh = solve(&Rules {
-            // Where a limit is found depends on the other guards, so only a large grid keeps those.
-            carried: grid
-                .is_large()
-                .then(|| (encode(grid, rules, &legacy), *later)),
-            ..rules.clone()
-        });
-        let is_cheaper = fresh.costs.cost < first.costs.cost;
-        if is_as_lawful(&fresh, &first) {
-            if is_more_secure(&fresh, &first) || is_cheaper && !is_more_secure(&first, &fresh) {
-                return fresh;
-            }
-            bound = fresh
-                .costs
-                .cost_lower_bound
-                .max(bound.min(fresh.costs.cost));
-            is_optimal = fresh.ending == Ending::Optimal && !is_cheaper;
-        }
+    let is_cheaper = fresh.costs.cost < first.costs.cost;
+    if is_more_secure(&fresh, &first) || is_cheaper && !is_more_secure(&first, &fresh) {
+        return fresh;
     }
-    // Its own proof took the carried limits for facts.
-    first.costs.cost_lower_bound = first.costs.cost_lower_bound.min(bound);
-    if first.ending == Ending::Optimal && !is_optimal {
-        first.ending = Ending::Stopped;
-    }
+    let discounted = first.costs.cost_lower_bound.min(fresh.costs.cost);
+    first.costs.cost_lower_bound = own_bound.min(fresh.costs.cost_lower_bound.max(discounted));
+    first.ending = match own_ending {
+        Ending::Optimal if fresh.ending != Ending::Optimal || is_cheaper => Ending::Stopped,
+        ending => ending,
+    };
     first
 }

@@ -24,7 +24,7 @@ mod unguarded;
 mod watch;
 
 pub use abandon::Losses;
-pub use afresh::{with_fresh_limits, worth_of_higher_limits};
+pub use afresh::{discount_limits, has_carried_limits, with_fresh_limits, worth_of_higher_limits};
 pub use carry::{forget_concessions, unsecured_before};
 pub use check::{Checked, SECURE, rating};
 pub use concede::concede;
@@ -35,4 +35,4 @@ pub use reactive::{Harm, ReactiveBreach, reactive_study};
 pub use report::{gravity, report};
 pub use rounds::{audit, dispatch_securely, dispatch_somehow, scout_plans, set_watches};
 pub use unguarded::{optimise_unguarded, without_guards};
-pub use watch::{News, Review, Watch};
+pub use watch::{Memory, News, Review, Watch};

@@ -12,6 +12,7 @@ use super::reserve::{NEED_SHARE, Room};
 use crate::margin::Margins;
 use crate::network::Model;
 use crate::outage::{Point, Sweep, Topology};
+use crate::transmission::Conditions;
 use crate::{GridState, Hurry, Outlook, Rules, Transmission};
 
 /// With no more branches times contingencies than this, every review checks them all.
@@ -23,7 +24,14 @@ pub struct Watch {
     learnt: Mutex<Vec<Learnt>>,
 }
 
-#[derive(Default)]
+/// What a period's watch had learnt on each island, for a day with the same equipment and contingencies.
+#[derive(Clone)]
+pub struct Memory {
+    islands: Arc<[Topology]>,
+    learnt: Vec<Learnt>,
+}
+
+#[derive(Clone, Default)]
 pub(super) struct Learnt {
     /// Besides those that have guards.
     pub suspects: BTreeSet<usize>,
@@ -98,6 +106,30 @@ impl Watch {
         };
         let learnt = Mutex::new(islands.iter().map(nothing).collect());
         Self { islands, learnt }
+    }
+
+    pub fn memory(&self) -> Memory {
+        Memory {
+            islands: self.islands.clone(),
+            learnt: self.learnt().clone(),
+        }
+    }
+
+    /// Its guards keep room for the outlook's margins, as they would at this dispatch.
+    pub fn recalled(
+        memory: &Memory,
+        given: (&Transmission, &Rules),
+        outlook: &Conditions,
+        state: &GridState,
+    ) -> Self {
+        let Memory { islands, learnt } = memory.clone();
+        let learnt = learnt.into();
+        let watch = Self { islands, learnt };
+        watch.each(given, outlook, state, |_, point, learnt| {
+            (learnt.margins, learnt.is_restless) = (outlook.margins.clone(), false);
+            learnt.post_guards(point);
+        });
+        watch
     }
 
     fn learnt(&self) -> MutexGuard<'_, Vec<Learnt>> {

@@ -193,7 +193,7 @@ impl Transmission {
         )
     }
 
-    pub(crate) fn is_large(&self) -> bool {
+    pub fn is_large(&self) -> bool {
         self.buses.len() >= LARGE
     }
 

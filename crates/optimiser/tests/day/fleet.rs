@@ -1,8 +1,8 @@
 //! Problems to solve.
 
 use flexgate_optimiser::{
-    Area, AreaSet, Haste, Hurry, Leads, Offer, Outcome, Outlook, Prices, Ramp, Rules, Transmission,
-    optimise_from, schedule_roughly,
+    Area, AreaSet, Haste, Hurry, Leads, Offer, Outcome, Outlook, Prices, Problem, Ramp, Rules,
+    Transmission, optimise_from, schedule_roughly,
 };
 use grid::matpower::Case;
 use jiff::Timestamp;
@@ -117,7 +117,7 @@ impl Fleet {
         self.solve_sets_from(sets, &Leads::default(), threads, haste)
     }
 
-    fn solve_sets_from(
+    pub fn solve_sets_from(
         &self,
         sets: &[AreaSet],
         leads: &Leads,
@@ -137,12 +137,7 @@ impl Fleet {
         })
     }
 
-    /// Whatever else happens, every setpoint must lie in its set and the costs must be in order.
-    fn checked(
-        &self,
-        sets: &[AreaSet],
-        solve: impl FnOnce(&Transmission, &[Area]) -> Outcome,
-    ) -> Outcome {
+    pub fn on_problem<T>(&self, sets: &[&AreaSet], work: impl FnOnce(Problem) -> T) -> T {
         let grid = Transmission::new("case", self.case.clone()).unwrap();
         let plan = |it: &Member| {
             it.summary
@@ -159,13 +154,28 @@ impl Fleet {
             offer: match self.is_held {
                 true => Offer::Fixed(&plans[index]),
                 false => Offer::Flexible {
-                    set: &sets[index],
+                    set: sets[index],
                     prices: member.prices(),
                 },
             },
         };
         let areas: Vec<_> = self.members.iter().enumerate().map(area).collect();
-        let outcome = solve(&grid, &areas);
+        work(Problem {
+            grid: &grid,
+            rules: &self.rules,
+            outlooks: &self.outlooks,
+            areas: &areas,
+            most_threads: 2,
+        })
+    }
+
+    /// Whatever else happens, every setpoint must lie in its set and the costs must be in order.
+    fn checked(
+        &self,
+        sets: &[AreaSet],
+        solve: impl FnOnce(&Transmission, &[Area]) -> Outcome,
+    ) -> Outcome {
+        let outcome = self.on_problem(&Vec::from_iter(sets), |it| solve(it.grid, it.areas));
         for (member, setpoints) in self.members.iter().zip(&outcome.setpoints) {
             if !self.is_held {
                 member.summary.contains(setpoints).unwrap();

@@ -8,6 +8,7 @@ mod cycles;
 mod equipment;
 mod fleet;
 mod haste;
+mod head_start;
 mod hopeless;
 mod large;
 mod margins;

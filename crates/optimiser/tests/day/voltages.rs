@@ -8,14 +8,14 @@ use crate::by_hand::{pair, plant};
 use crate::fleet::{Fleet, assert_near, rectangle, summary};
 
 const LINE: Complex = Complex::new(0.03, 0.2);
-const MORE_LOAD: Miss = Miss {
+pub const MORE_LOAD: Miss = Miss {
     p_mw: [0.0, 6.0],
     q_mvar: [0.0, 3.0],
     of_loads_mva: 0.0,
 };
 
 /// A plant at 1 pu feeds a long line. Beyond it an area plans to take 40 MW, which would take its bus under 0.95 pu.
-fn down_a_long_line(least_mw: f64, miss: Miss) -> Fleet {
+pub fn down_a_long_line(least_mw: f64, miss: Miss) -> Fleet {
     let mut fleet = pair(0.0, &[1.0]);
     fleet.case.branches[0].impedance = LINE;
     (fleet.case.buses[0].v_max, fleet.case.buses[1].v_min) = (1.0, 0.95);

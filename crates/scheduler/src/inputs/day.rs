@@ -135,6 +135,11 @@ impl Inputs {
         self.has_ramps() || self.has_contingencies()
     }
 
+    /// Whether a solve takes many seconds, however few the areas.
+    pub(crate) fn is_slow_to_solve(&self) -> bool {
+        self.grid.is_large() && self.looks_back()
+    }
+
     pub(crate) fn has_contingencies(&self) -> bool {
         !self.contingencies.all.is_empty()
     }

@@ -3,6 +3,7 @@
 mod deliveries;
 mod ramps;
 mod reactive;
+mod rehearsal;
 mod rig;
 
 use flexgate_scheduler::{Clock, Inputs};

@@ -162,6 +162,11 @@ impl Rig {
             .start(&summary.area)
             .await
             .unwrap();
+        self.submit_by(&session, summary).await;
+        session
+    }
+
+    pub async fn submit_by(&self, session: &Session, summary: &Summary) {
         let submission = Submission {
             version: 1,
             cycle: 1,
@@ -175,7 +180,6 @@ impl Rig {
                 .into(),
         };
         session.submit(submission).await.unwrap();
-        session
     }
 
     pub async fn ended(&self, cycle: u64) -> Ended {

@@ -1,0 +1,94 @@
+//! Every solve that a day may get, in order. One [haste](Haste) governs them all.
+//!
+//! | solve | is made if | begins before |
+//! | --- | --- | --- |
+//! | From a [head start](crate::head_start) | a rehearsal was of much the same day | |
+//! | [From nothing](crate::least) | there is none, or its schedule falls short of the rehearsal's | `Spent`, with a schedule in hand |
+//! | For concessions, and with guards at another weight | that left a contingency unsecured | `Some` |
+//! | With [fresh limits](crate::secure::with_fresh_limits) | a limit from the last cycle binds | `Some` |
+//! | With [no margins, and with fewer](crate::margin::where_harmless) | a limit or a contingency is lost | `Overdue`, and `Some` |
+//! | With [more room](crate::margin::with_room) | the schedule lacks some that wasn't foreseen | `Utmost` |
+//! | Of the [plans](crate::margin::price_plans), with no margins | they broke a limit | `Some` |
+//!
+//! A rehearsal makes all but the first, so that the gate's solve needs only that.
+
+use crate::head_start::Start;
+use crate::least::{Effort, is_more_secure, optimise_as_taught};
+use crate::margin::{Lack, Margins, foreseen, price_plans, where_harmless, with_room};
+use crate::secure::with_fresh_limits;
+use crate::{Haste, HeadStart, Hurry, Leads, Outcome, Problem};
+
+#[derive(Clone, Copy)]
+pub struct Attempts<'a> {
+    pub leads: &'a Leads,
+    pub problem: Problem<'a>,
+    /// If it is one, where its solves leave their starts.
+    pub rehearsal: Option<&'a HeadStart>,
+}
+
+impl Attempts<'_> {
+    pub fn solve(self, start: Option<Start>, haste: Hurry) -> Outcome {
+        let (first, known) = match start.and_then(|it| it.finish(self, haste)) {
+            Some((warm, Some(known))) => (warm, known),
+            Some((warm, None)) if haste() > Haste::None => (warm, Lack::default()),
+            Some((warm, None)) => {
+                let cold = Haste::Spent.solve_before(haste, |it| self.first(it));
+                let cold = cold.filter(|it| it.violations.is_none() && !is_more_secure(&warm, it));
+                (cold.unwrap_or(warm), Lack::default())
+            }
+            None => (self.first(haste), Lack::default()),
+        };
+        if let Some(rehearsal) = self.rehearsal.filter(|_| haste() < Haste::Cancelled) {
+            rehearsal.leave_outcome(&first, Lack::default());
+        }
+        let mut outcome = with_room(self.problem, first, known, haste, |margins, best, haste| {
+            let start = best.start.as_ref();
+            let resumed = start.and_then(|it| it.with_margins(self, margins, haste));
+            match resumed {
+                Some(it) => Outcome {
+                    is_resumed: best.is_resumed,
+                    ..it
+                },
+                None => self.afresh(margins, haste),
+            }
+        });
+        if self.rehearsal.is_none() {
+            outcome.start = None;
+            price_plans(&mut outcome, self.problem, haste);
+        }
+        outcome.margins.clear();
+        outcome
+    }
+
+    fn first(self, haste: Hurry) -> Outcome {
+        self.afresh(&foreseen(self.problem, haste), haste)
+    }
+
+    fn afresh(self, wanted: &[Margins], haste: Hurry) -> Outcome {
+        let Problem { grid, rules, .. } = self.problem;
+        let branches = Vec::from_iter(wanted.iter().map(Margins::of_branches));
+        where_harmless(
+            (grid, rules),
+            branches,
+            haste,
+            |branches, effort: Effort, haste| {
+                let each = branches.iter().zip(wanted);
+                let margins =
+                    Vec::from_iter(each.map(|(own, wanted)| own.with_voltages_of(wanted)));
+                with_fresh_limits(grid, rules, haste, |rules| {
+                    let problem = Problem {
+                        rules,
+                        ..self.problem
+                    };
+                    optimise_as_taught(
+                        self.leads,
+                        (problem, &margins),
+                        self.rehearsal,
+                        effort,
+                        haste,
+                    )
+                })
+            },
+        )
+    }
+}

@@ -1,0 +1,258 @@
+//! Where a rehearsal had got to and what it had chosen, and the solve that goes on from there.
+
+use std::sync::Arc;
+
+use grid::Complex;
+
+use super::setting::Setting;
+use super::standard::Standard;
+use crate::answer::Answer;
+use crate::attempts::Attempts;
+use crate::crew::Crew;
+use crate::day::{Candidate, Day};
+use crate::direction::hold_to_one_way;
+use crate::incumbent::Incumbent;
+use crate::joint::{Joint, Waypoint};
+use crate::leads::Listener;
+use crate::margin::{Lack, Margins, Voltages, margins};
+use crate::roster::Roster;
+use crate::search::resume;
+use crate::secure::{Memory, Watch, audit, discount_limits, has_carried_limits, mend};
+use crate::transmission::Conditions;
+use crate::{Ending, GridState, Haste, Hurry, Outcome, Problem, straight};
+
+/// The steps in which a waypoint takes in sets that have come, and more room.
+const HOVERING_STEPS: [usize; 2] = [2, 5];
+/// The most areas that may have fallen back, as a share. Nothing takes up what they no longer move.
+const MOST_LOST: f64 = 0.03;
+/// New sets come in at the barrier at which the day's gap would be this multiple of the savings. They are then
+/// elastic enough to take up what they differ by from their stand-ins. At the waypoint's own, they jam behind full lines.
+const ARRIVAL_GAP: f64 = 1.8;
+/// With more than this for their share of all areas times their softness, a solve from nothing is as quick.
+const MOST_SOFTNESS: f64 = 30.0;
+/// A solve is given up if it has tried no proof after this share of the rehearsal's steps, or these if they are more.
+const PATIENCE: (f64, usize) = (0.7, 15);
+
+#[derive(Clone)]
+pub struct Start {
+    pub(super) setting: Arc<Setting>,
+    pub(super) waypoint: Arc<Waypoint>,
+    /// By site, what a MWh left in store is worth, as one period's prices.
+    pub(super) worths: Arc<[Vec<Complex>]>,
+    /// The latest dispatch, and what each period's watch had learnt by then.
+    pub(super) states: Arc<[GridState]>,
+    pub(super) memories: Arc<[Option<Memory>]>,
+    pub(super) has_carried_limits: bool,
+    /// New sets come in at this multiple of its barrier.
+    pub(super) softness: f64,
+    /// The steps after which a solve from here is given up.
+    pub(super) patience: usize,
+    pub(super) standard: Option<Arc<Standard>>,
+}
+
+impl Start {
+    /// Takes its gap as a share of the savings, and whether it was stopped before it got as far as it should.
+    pub fn new(roster: &Roster, joint: &mut Joint, gap: f64, is_early: bool) -> Self {
+        let day = roster.day;
+        let worths = roster.worths.iter().map(Complex::from);
+        Self {
+            setting: Setting::of(day).into(),
+            waypoint: joint.waypoint().into(),
+            worths: [worths.collect()].into(),
+            states: joint.states().into(),
+            memories: memories(day),
+            has_carried_limits: has_carried_limits(day.model.grid, day.model.rules),
+            softness: (ARRIVAL_GAP / gap).max(1.0),
+            patience: if is_early {
+                usize::MAX
+            } else {
+                patience(joint.steps)
+            },
+            standard: None,
+        }
+    }
+
+    /// With all that the rest of its solve has learnt.
+    pub fn ended(self, day: &Day, schedule: &Candidate, steps: usize) -> Self {
+        Self {
+            states: schedule.periods.iter().map(|it| it.state.clone()).collect(),
+            memories: memories(day),
+            patience: self.patience.max(patience(steps)),
+            ..self
+        }
+    }
+
+    pub(super) fn caught_up(self, problem: Problem, haste: Hurry) -> Option<Self> {
+        self.on_day(problem, &self.margins(problem)?, None, |day| {
+            let roster = self.roster(day);
+            let mut joint = Joint::resumed(&roster, &self.waypoint, self.softness);
+            self.hovered(&mut joint, HOVERING_STEPS[0], haste)
+        })
+    }
+
+    /// A schedule with no violation, if one solve finds it soon. If it is as good as the rehearsal's, also the room that that lacked.
+    pub fn finish(&self, task: Attempts, haste: Hurry) -> Option<(Outcome, Option<Lack>)> {
+        let problem = task.problem;
+        let outcome = self.solve(task, &self.margins(problem)?, haste)?;
+        let standard = self.standard.clone();
+        let standard = standard.unwrap_or_else(|| Standard::without_rehearsal(problem).into());
+        let is_met = standard.is_met_by(&outcome, problem.grid.is_large());
+        Some((outcome, is_met.then_some(standard.lack)))
+    }
+
+    /// The same day with more room. Only a slow day's waypoint is far enough from the end for that.
+    pub fn with_margins(
+        &self,
+        task: Attempts,
+        margins: &[Margins],
+        haste: Hurry,
+    ) -> Option<Outcome> {
+        self.setting.is_slow.then_some(())?;
+        let each = margins.iter().zip(&self.setting.outlooks);
+        let margins = Vec::from_iter(each.map(|(own, it)| own.clone().giving_way_as(&it.margins)));
+        self.solve(task, &margins, haste)
+    }
+
+    fn solve(&self, task: Attempts, margins: &[Margins], haste: Hurry) -> Option<Outcome> {
+        let problem @ Problem {
+            grid, rules, areas, ..
+        } = task.problem;
+        let mut outcome = self.on_day(problem, margins, task.leads.listener.as_deref(), |day| {
+            // The plans have watches of their own, since they would fit the day's guards to themselves.
+            let plans = (!straight::suits(day)).then(|| {
+                let outlooks = self.conditions(day.crew, problem, margins);
+                Day::new(day.crew, grid, rules, &outlooks, areas, 1.0)
+                    .on_plan(haste)
+                    .0
+            });
+            let incumbent = Incumbent::new(plans.clone().unwrap_or_else(Candidate::none));
+            let roster = self.roster(day);
+            let mut joint = Joint::resumed(&roster, &self.waypoint, self.softness);
+            let own = match task.rehearsal {
+                Some(_) => self.hovered(&mut joint, HOVERING_STEPS[1], haste)?,
+                None => self.clone(),
+            };
+            let mut found = resume(&roster, joint, incumbent, self.patience, haste)?;
+            found.start = (straight::suits(day) && day.has_margins()).then(|| Self {
+                setting: Setting::of(day).into(),
+                ..own
+            });
+            let mut answer = Answer::new(day, found, plans.as_ref());
+            answer.schedule().is_lawful().then_some(())?;
+            audit(day, answer.schedule_mut(), haste);
+            mend(day, answer.schedule_mut(), haste);
+            answer.learn_for_start(day);
+            Some(answer.into_outcome(day, areas, self.has_carried_limits, haste))
+        })?;
+        let mut outlooks = Vec::from_iter(problem.outlooks.iter().map(Conditions::from));
+        let is_wasteful = hold_to_one_way(grid, &mut outlooks, &outcome.periods);
+        outcome.is_resumed = true;
+        discount_limits(grid, rules, &mut outcome);
+        (outcome.ending != Ending::Failed && outcome.violations.is_none() && !is_wasteful)
+            .then_some(outcome)
+    }
+
+    /// With a waypoint that has taken in what is new, at the same depth.
+    fn hovered(&self, joint: &mut Joint, steps: usize, haste: Hurry) -> Option<Self> {
+        for _ in 0..steps {
+            let gap = (haste() < Haste::Cancelled).then(|| joint.hover(&self.waypoint))?;
+            gap.is_finite().then_some(())?;
+        }
+        Some(Self {
+            waypoint: joint.waypoint().into(),
+            ..self.clone()
+        })
+    }
+
+    fn on_day<T>(
+        &self,
+        problem: Problem,
+        margins: &[Margins],
+        listener: Option<&Listener>,
+        work: impl for<'a> FnOnce(&'a Day<'a>) -> Option<T>,
+    ) -> Option<T> {
+        let Problem {
+            grid, rules, areas, ..
+        } = problem;
+        Crew::with(problem.useful_threads(), |crew| {
+            let outlooks = self.conditions(crew, problem, margins);
+            let mut day = Day::new(crew, grid, rules, &outlooks, areas, 1.0);
+            day.listener = listener.map(|it| (it, areas));
+            work(&day)
+        })
+    }
+
+    /// For the real misses and the rehearsal's choices, if the day is much like that one's.
+    fn margins(&self, problem: Problem) -> Option<Vec<Margins>> {
+        let Problem {
+            grid,
+            rules,
+            outlooks,
+            areas,
+            ..
+        } = problem;
+        self.setting.has_equipment_of(problem).then_some(())?;
+        Crew::with(problem.useful_threads(), |crew| {
+            let plain = Vec::from_iter(outlooks.iter().map(Conditions::from));
+            let day = Day::new(crew, grid, rules, &plain, areas, 1.0);
+            (self.has_few_changes(&day) && self.setting.is_much_like(&day)).then_some(())?;
+            let (all, earlier) = (
+                margins(crew, grid, rules, outlooks, areas),
+                &self.setting.outlooks,
+            );
+            let has_room = earlier.iter().any(|it| it.margins.has_voltages());
+            let needs = has_room.then(|| Voltages(problem).needs(crew, &self.states));
+            Some(crew.map(all.into_iter().enumerate(), |(period, own)| {
+                own.with_choices_of(
+                    &earlier[period].margins,
+                    needs.as_ref().map(|it| &it[period][..]),
+                )
+            }))
+        })
+    }
+
+    fn has_few_changes(&self, day: &Day) -> bool {
+        let (all, flexible) = (self.waypoint.areas(), day.flexible.iter());
+        let new = (flexible.clone())
+            .filter(|it| !self.waypoint.knows(it.index, it.set))
+            .count();
+        let lost = all
+            - flexible
+                .filter(|it| self.waypoint.mark(it.index).is_some())
+                .count();
+        new as f64 * self.softness <= MOST_SOFTNESS * day.flexible.len() as f64
+            && lost as f64 <= MOST_LOST * all as f64
+    }
+
+    fn conditions<'a>(
+        &self,
+        crew: &Crew,
+        problem: Problem<'a>,
+        margins: &[Margins],
+    ) -> Vec<Conditions<'a>> {
+        crew.map(problem.outlooks.iter().enumerate(), |(period, outlook)| {
+            let mut outlook = Conditions::from(outlook);
+            outlook.margins = margins.get(period).cloned().unwrap_or_default();
+            let (given, state) = ((problem.grid, problem.rules), &self.states[period]);
+            let watch = self.memories[period].as_ref();
+            outlook.watch = watch.map(|it| Watch::recalled(it, given, &outlook, state).into());
+            outlook
+        })
+    }
+
+    /// Areas with new sets are in teams of their own, since catching up takes a team as long for one as for all.
+    fn roster<'a>(&self, day: &'a Day<'a>) -> Roster<'a> {
+        Roster::apart_by(day, &self.worths, |it| {
+            self.waypoint.knows(it.index, it.set)
+        })
+    }
+}
+
+fn patience(steps: usize) -> usize {
+    ((PATIENCE.0 * steps as f64) as usize).max(PATIENCE.1)
+}
+
+fn memories(day: &Day) -> Arc<[Option<Memory>]> {
+    let each = (day.crew).map(day.outlooks, |it| it.watch.as_deref().map(Watch::memory));
+    each.into()
+}

@@ -1,0 +1,220 @@
+//! Solves that go on from a rehearsal, each judged against the same day's solve from nothing.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use flexgate_optimiser::{AreaSet, Haste, HeadStart, Hurry, Leads, Outcome, Problem};
+use rayon::prelude::*;
+use summary::Miss;
+use synthetic::summaries::stand_in;
+
+use crate::ac::check_stated_violations;
+use crate::fleet::{Fleet, start};
+use crate::large::enlarged;
+use crate::secure::{dilemma, meshed};
+use crate::voltages::{MORE_LOAD, down_a_long_line};
+
+const AREAS: usize = 40;
+const PERIODS: usize = 48;
+const AT_EASE: Hurry = &|| Haste::None;
+
+/// A fleet after a storm in its first few areas, whose old sets stand in for a rehearsal.
+struct Storm {
+    fleet: Fleet,
+    sets: Vec<AreaSet>,
+    old: Vec<AreaSet>,
+}
+
+impl Storm {
+    fn new(fleet: Fleet, areas: usize) -> Self {
+        let periods = fleet.outlooks.len();
+        let old = fleet.members.iter().take(areas).map(|it| {
+            let peak_mva = it
+                .summary
+                .periods
+                .iter()
+                .map(|it| it.plan[0].abs())
+                .fold(1.0, f64::max);
+            stand_in("old", peak_mva, start(), periods, 99)
+        });
+        let old = AreaSet::prepare(&Vec::from_iter(old)).into_iter();
+        Self {
+            sets: fleet.sets(),
+            old: old.map(Result::unwrap).collect(),
+            fleet,
+        }
+    }
+
+    /// The first `late` old sets stand in, and each one's plan is false by so many MW.
+    fn on_guesses<T>(&self, late: usize, lie_mw: f64, work: impl FnOnce(Problem) -> T) -> T {
+        let shifts = self.old[..late].iter().zip(&self.sets).map(|(old, new)| {
+            let each = old.plans().iter().zip(new.plans());
+            Vec::from_iter(each.map(|(old, new)| vec![new.re - old.re + lie_mw, new.im - old.im]))
+        });
+        let shifts = Vec::from_iter(shifts);
+        let sets = Vec::from_iter(self.old[..late].iter().chain(&self.sets[late..]));
+        self.fleet.on_problem(&sets, |day| {
+            let moves = day
+                .areas
+                .iter()
+                .zip(&shifts)
+                .map(|(area, it)| area.shifted_by(it));
+            let areas = &Vec::from_iter(day.areas.iter().copied().chain(moves));
+            work(Problem { areas, ..day })
+        })
+    }
+
+    fn rehearsed(&self, lie_mw: f64, haste: Hurry) -> HeadStart {
+        let head_start = HeadStart::default();
+        self.on_guesses(self.old.len(), lie_mw, |day| {
+            let day = Problem {
+                most_threads: 1,
+                ..day
+            };
+            head_start.rehearse(&Leads::default(), day, haste);
+        });
+        head_start
+    }
+
+    /// Returns that solve, and the one from nothing.
+    fn solve_from(&self, head_start: HeadStart) -> [Outcome; 2] {
+        let leads = [
+            Leads::default().with_head_start(Arc::new(head_start)),
+            Leads::default(),
+        ];
+        let [own, cold] = leads.map(|it| self.fleet.solve_sets_from(&self.sets, &it, 2, AT_EASE));
+        check_stated_violations(&self.fleet, &own).unwrap();
+        assert!(crate::is_proven(own.ending), "{own}");
+        // Stored energy may have a slightly other worth, so the two costs aren't quite of one problem.
+        let slack = 0.02 * (cold.costs.cost_on_plan - cold.costs.cost) + 1e-3 * cold.costs.cost;
+        assert!(
+            (own.costs.cost - cold.costs.cost).abs() <= slack,
+            "{own}\n{cold}"
+        );
+        assert!(
+            own.costs.cost_lower_bound <= cold.costs.cost + slack,
+            "{own}\n{cold}"
+        );
+        let lost = |it: &Outcome| it.security.unsecured().count();
+        assert!(lost(&own) <= lost(&cold));
+        [own, cold]
+    }
+}
+
+fn storm(seed: u64) -> Storm {
+    Storm::new(Fleet::generated(AREAS, PERIODS, seed), 3)
+}
+
+#[test]
+fn a_rehearsal_on_stand_ins_leaves_fewer_steps_to_the_same_schedule() {
+    let steps = (1..5).into_par_iter().map(|seed| {
+        let storm = storm(seed);
+        let [own, cold] = storm.solve_from(storm.rehearsed(0.0, AT_EASE));
+        assert!(own.is_resumed && own.ending == cold.ending, "{seed}: {own}");
+        [own.steps, cold.steps]
+    });
+    let [own, cold] = steps.reduce(|| [0; 2], |a, b| [a[0] + b[0], a[1] + b[1]]);
+    assert!(4 * own < 3 * cold, "{own} of {cold}");
+}
+
+#[test]
+fn sets_that_come_before_the_gate_are_taken_in() {
+    let storm = storm(1);
+    let head_start = storm.rehearsed(0.0, AT_EASE);
+    assert!(storm.on_guesses(1, 0.0, |day| head_start.catch_up(day, AT_EASE)));
+    assert!(!storm.on_guesses(1, 500.0, |day| head_start.copy().catch_up(day, AT_EASE)));
+    assert!(storm.solve_from(head_start)[0].is_resumed);
+}
+
+#[test]
+fn a_false_plan_a_new_forecast_new_equipment_or_many_fallbacks_leave_the_solve_from_nothing() {
+    type Change = fn(&mut Fleet);
+    let changes: [(f64, Change); 6] = [
+        (300.0, |_| {}),
+        (-1e5, |_| {}),
+        (0.0, |it| it.outlooks[5].load *= 1.2),
+        (0.0, |it| it.outlooks[5].generators_out.push(1)),
+        (0.0, |it| it.case.branches[1].rate_mva *= 1.1),
+        (0.0, |it| it.is_held = true),
+    ];
+    changes.into_par_iter().for_each(|(lie_mw, change)| {
+        let mut storm = storm(2);
+        let head_start = storm.rehearsed(lie_mw, AT_EASE);
+        change(&mut storm.fleet);
+        let leads = [
+            Leads::default().with_head_start(head_start.into()),
+            Leads::default(),
+        ];
+        let [own, cold] = leads.map(|it| storm.fleet.solve_sets_from(&storm.sets, &it, 2, AT_EASE));
+        assert!(!own.is_resumed, "{lie_mw}: {own}");
+        assert_eq!((own.setpoints, own.costs), (cold.setpoints, cold.costs));
+    });
+}
+
+#[test]
+fn whenever_the_gate_stops_a_rehearsal_what_it_left_is_sound() {
+    let secure = Storm::new(enlarged(meshed(2), 3), 0);
+    for storm in [storm(3), secure] {
+        let stopped_after = |most: usize| {
+            let asked = AtomicUsize::new(0);
+            let head_start = storm.rehearsed(0.0, &|| match asked.fetch_add(1, Relaxed) < most {
+                true => Haste::None,
+                false => Haste::Cancelled,
+            });
+            (head_start, asked.into_inner())
+        };
+        let all = stopped_after(usize::MAX).1;
+        let resumed = (0..12)
+            .into_par_iter()
+            .filter(|part| storm.solve_from(stopped_after(part * all / 12).0)[0].is_resumed);
+        assert!(resumed.count() > 0);
+    }
+}
+
+#[test]
+fn a_secure_day_goes_on_with_the_rehearsals_guards() {
+    (0..4).into_par_iter().for_each(|seed| {
+        for fleet in [meshed(seed), enlarged(meshed(seed), 3)] {
+            let storm = Storm::new(fleet, 0);
+            let [own, _] = storm.solve_from(storm.rehearsed(0.0, AT_EASE));
+            assert!(own.is_resumed, "{seed}: {own}");
+        }
+    });
+}
+
+#[test]
+fn a_secure_day_tells_of_its_setpoints_before_it_is_checked() {
+    let storm = Storm::new(enlarged(meshed(1), 3), 0);
+    for head_start in [HeadStart::default(), storm.rehearsed(0.0, AT_EASE)] {
+        let (sender, told) = std::sync::mpsc::channel();
+        let leads = Leads::default().with_head_start(head_start.into());
+        let leads = leads.telling(Arc::new(move |it| sender.send(it).unwrap()));
+        let outcome = storm.fleet.solve_sets_from(&storm.sets, &leads, 2, AT_EASE);
+        assert_eq!(told.try_iter().last(), Some(outcome.setpoints));
+    }
+}
+
+/// From nothing, each of these days takes several solves.
+#[test]
+fn concessions_and_room_in_voltages_are_decided_before_the_gate() {
+    for fleet in [
+        dilemma(),
+        enlarged(dilemma(), 0),
+        down_a_long_line(0.0, MORE_LOAD),
+    ] {
+        let storm = Storm::new(fleet, 0);
+        let [own, _] = storm.solve_from(storm.rehearsed(0.0, AT_EASE));
+        assert!(own.is_resumed && own.voltage_shortages.is_empty(), "{own}");
+    }
+}
+
+#[test]
+fn room_is_kept_for_the_real_misses_and_not_the_rehearsals() {
+    for (rehearsed, real) in [(Miss::default(), MORE_LOAD), (MORE_LOAD, Miss::default())] {
+        let head_start = Storm::new(down_a_long_line(0.0, rehearsed), 0).rehearsed(0.0, AT_EASE);
+        let [own, cold] = Storm::new(down_a_long_line(0.0, real), 0).solve_from(head_start);
+        assert!(own.voltage_shortages.is_empty());
+        crate::fleet::assert_near(own.setpoints[0][0][0], cold.setpoints[0][0][0], 0.5);
+    }
+}
