@@ -4,13 +4,14 @@
 //! switched since. So a view that was held up costs another verification, and never a wrong result.
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::time::Duration;
 
 use grid::PERIOD;
-use ledger::{Ended, Rule, Verdict, Verification};
+use ledger::{Cycle, Ended, Rule, Verdict, Verification};
 use protocol::Error;
 use protocol::calls::Span;
-use summary::{Basis, Delivery};
+use summary::{Basis, Costs, Delivery, Header, Schedule};
 use tokio::time::{Instant, timeout};
 
 use super::{Agent, Pass, RETRY, Rejection, Setting, Site, persist, survive};
@@ -231,13 +232,39 @@ impl<S: Site> Agent<'_, S> {
             let cycle = views.borrow_and_update().cycle.clone();
             if cycle.closed_at.is_some() && cycle.number != self.awaited.borrow().0 {
                 self.awaited.send_replace((cycle.number, None));
-                let delivery = self.client.await_delivery(self.area, cycle.number).await;
+                let delivery = tokio::select! {
+                    biased;
+                    delivery = self.client.await_delivery(self.area, cycle.number) => delivery,
+                    never = self.rehearse(&cycle), if self.site.takes_drafts() => match never {},
+                };
                 self.awaited
                     .send_replace((cycle.number, Some(delivery.ok())));
             } else {
                 views.changed().await.ok();
             }
         }
+    }
+
+    async fn rehearse(&self, cycle: &Cycle) -> Infallible {
+        if let Some(part) = self.client.await_draft(self.area, cycle.number).await
+            && let Basis::Summary { digest, .. } = part.basis
+            && let Some(private) = self.store.proof(cycle.number, digest).await
+            && let view = self.view()
+            && view.cycle.number == cycle.number
+        {
+            let header = Header {
+                cycle: cycle.number,
+                start: cycle.start,
+                costs: Costs::default(),
+                congested: Vec::new(),
+            };
+            let draft = Schedule::new(header, vec![part]).delivery(self.area);
+            let draft = draft.expect("it is this area's part");
+            self.site
+                .rehearse(&Setting::of(&view), draft, private)
+                .await;
+        }
+        pending().await
     }
 
     async fn receive(&self, cycle: u64) -> Result<Delivery, Error> {

@@ -292,6 +292,22 @@ pub trait Site: Send + Sync {
         private: Option<Vec<u8>>,
     ) -> impl Future<Output = Result<Self::Checked, Rejection>> + Send;
 
+    /// Whether [`Site::rehearse`] is of any use.
+    fn takes_drafts(&self) -> bool {
+        false
+    }
+
+    /// Does ahead of time what it can of verifying a part that will probably be published. It gives
+    /// nothing back, so a draft can't be reported or followed.
+    fn rehearse(
+        self: &Arc<Self>,
+        _setting: &Setting,
+        _draft: Delivery,
+        _private: Vec<u8>,
+    ) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
     /// The registry has this as the area's newest result.
     fn reported(&self, _cycle: u64, _verdict: Verdict) {}
 

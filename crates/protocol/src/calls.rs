@@ -95,6 +95,7 @@ calls! {
     Ping(Ping) -> Health;
     ListReleases(ListReleases) -> Releases;
     WatchPlans(WatchPlans) -> Plans;
+    AwaitDraft(AwaitDraft) -> Draft;
     ListRevocations(ListRevocations) -> Revocations;
     Renew(Renew) -> Certified;
     Watch(Watch) -> AreaView;
@@ -151,7 +152,10 @@ plain! {
     Plan { stamp: Stamp, cycle: u64, replaces: u64, periods: Vec<[f32; 2]> }
     WatchPlans { after: u64, wait_ms: u32 }
     Plans { plans: Vec<Plan>, last: u64 }
-    StorePiece { refreezes: u32, payload: Bytes }
+    StorePiece { refreezes: u32, payload: Bytes, is_draft: bool }
+    AwaitDraft { area: String, cycle: u64, wait_ms: u32 }
+    /// A share with one area's part.
+    Draft { payload: Bytes }
     /// A schedule to publish, or the head of one whose pieces are stored.
     Offer { refreezes: u32, payload: Bytes, inputs: Option<u64> }
     Heartbeat { area: String, incarnation: u64 }

@@ -284,7 +284,9 @@ structs! {
     Fetch = FetchRequest { digests }
     Payloads = Payloads { payloads }
     Receive = ReceiveRequest { area, cycle, wait_ms }
-    StorePiece = StorePieceRequest { refreezes, payload }
+    StorePiece = StorePieceRequest { refreezes, payload, is_draft }
+    AwaitDraft = AwaitDraftRequest { area, cycle, wait_ms }
+    Draft = Draft { payload }
     Encoded = Encoded { schedule_id, payload }
     ReadSetpoints = ReadSetpointsRequest { area, cycle }
     Setpoints = Setpoints { schedule_id, start, basis, periods }

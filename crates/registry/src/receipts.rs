@@ -34,6 +34,7 @@ pub struct Receipt {
     digest: Digest,
     pub targets: Vec<Target>,
     holders: Holders,
+    is_draft: bool,
 }
 call!(Receipt -> (), Control, 2);
 
@@ -49,22 +50,24 @@ impl Receipt {
     }
 }
 
-impl Receipts {
-    pub fn keep(&self, receipt: Receipt) {
-        self.0.send_modify(|all| {
+impl Replica {
+    pub(crate) fn keep_receipt(&self, receipt: Receipt) {
+        if receipt.is_draft {
+            self.offer_draft(receipt.digest);
+        }
+        self.receipts.0.send_modify(|all| {
             all.retain(|_, it| it.0.elapsed() < CHECK_STANDS);
             all.insert(receipt.digest, (Instant::now(), receipt));
         });
     }
-}
 
-impl Replica {
     /// Its parts must have been checked against the frozen state of this cycle.
     pub(crate) async fn take_piece(
         &self,
         (digest, bytes): (Digest, Bytes),
         piece: &Arc<Piece>,
         cycle: &Cycle,
+        is_draft: bool,
     ) -> Result<Receipt, Error> {
         let known = self.receipts.0.borrow().get(&digest).cloned();
         let targets = match known {
@@ -90,12 +93,13 @@ impl Replica {
             digest,
             targets,
             holders,
+            is_draft,
         };
         for id in self.peers.others() {
             let (peers, receipt) = (self.peers.clone(), receipt.clone());
             tokio::spawn(async move { peers.call(id, receipt).await });
         }
-        self.receipts.keep(receipt.clone());
+        self.keep_receipt(receipt.clone());
         Ok(receipt)
     }
 
@@ -118,7 +122,7 @@ impl Replica {
             sleep(RECEIPT_PATIENCE).await;
             let bytes = bytes.await?;
             let piece = self.schedules.piece(digest, &bytes).await?;
-            self.take_piece((digest, bytes), &piece, cycle).await
+            self.take_piece((digest, bytes), &piece, cycle, false).await
         };
         tokio::select! {
             biased;

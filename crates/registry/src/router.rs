@@ -141,7 +141,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
             own.spreader.keep(upload).await?
         },
         call: Fetch => own.fetcher.answer(call).await?,
-        call: Receipt => own.receipts.keep(call),
+        call: Receipt => own.keep_receipt(call),
         call: IsWhole => own.repair.is_whole(call).await,
         call: Witness => own.fetcher.vault.stores.witness(Some(call.0)).await?,
         call: Collect => own.leader.roll.take_notes(call),

@@ -7,17 +7,23 @@ use futures::future::try_join_all;
 use protocol::Error;
 use summary::{DecodeError, Digest, Head, Piece, Schedule, Share};
 use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use crate::Replica;
 use crate::recent::Recent;
 
+/// Both schedulers', for 10,000 areas.
+const MOST_SHARES: usize = 96;
+
 #[derive(Default)]
 pub struct Schedules {
     /// One that is stored in pieces has its grid's part withheld here.
     whole: Recent<Schedule, 4>,
-    /// The shares of those that are being published: both schedulers', for 10,000 areas.
-    shares: Recent<Piece, 96>,
+    /// The shares of those that are being published.
+    shares: Recent<Piece, MOST_SHARES>,
+    /// Those that a replica has checked as drafts, the latest last.
+    drafts: watch::Sender<Vec<Arc<Piece>>>,
 }
 
 impl Schedules {
@@ -54,6 +60,37 @@ impl Schedules {
     /// Drops the shares of a cycle that has ended, and of those before it.
     pub fn end(&self, cycle: u64) {
         self.shares.forget(|_, it| it.cycle().0 <= cycle);
+        self.drop_drafts(cycle);
+    }
+
+    fn drop_drafts(&self, cycle: u64) {
+        self.drafts.send_if_modified(|all| {
+            all.retain(|it| it.cycle().0 > cycle);
+            false
+        });
+    }
+
+    /// Waits for a draft of an area's part, and gives that as a share of its own.
+    pub async fn draft_for(&self, area: &str, cycle: u64) -> Vec<u8> {
+        let own = |piece: &Arc<Piece>| {
+            let parts = if piece.cycle().0 == cycle {
+                piece.parts()
+            } else {
+                &[]
+            };
+            let place = parts
+                .binary_search_by(|it| it.area.as_str().cmp(area))
+                .ok()?;
+            Share::encode_all(piece.cycle(), &parts[place..=place], 1).pop()
+        };
+        let mut drafts = self.drafts.subscribe();
+        loop {
+            let all = drafts.borrow_and_update().clone();
+            if let Some(found) = all.into_iter().rev().find_map(|it| own(&it)) {
+                return found;
+            }
+            _ = drafts.changed().await;
+        }
     }
 }
 
@@ -69,6 +106,8 @@ impl Replica {
             let bytes = bytes.await?;
             let schedule = match Head::decode(&bytes).map_err(Error::invalid)? {
                 Some(head) => {
+                    // They are of no further use, and a share that they held would have to be copied.
+                    self.schedules.drop_drafts(head.rest.header().cycle);
                     let shares =
                         try_join_all(head.shares.iter().map(|&it| self.take_share(it))).await?;
                     at_length(|| head.assemble(shares))
@@ -85,15 +124,35 @@ impl Replica {
             .cloned()
     }
 
-    async fn take_share(&self, digest: Digest) -> Result<Share, Error> {
-        let (slot, shares) = (self.schedules.shares.slot(digest), &self.schedules.shares);
+    /// Offers a share to its areas. It costs only time if that fails.
+    pub(crate) fn offer_draft(&self, digest: Digest) {
+        let own = self.clone();
+        tokio::spawn(async move {
+            if let Ok(share) = own.share(digest).await {
+                own.schedules.drafts.send_modify(|all| {
+                    all.push(share);
+                    all.drain(..all.len().saturating_sub(MOST_SHARES));
+                });
+            }
+        });
+    }
+
+    async fn share(&self, digest: Digest) -> Result<Arc<Piece>, Error> {
         let load = || async {
             let bytes = self.payload(digest).await?;
             at_length(|| Piece::decode(&bytes)).map(Arc::new)
         };
-        let piece = slot.get_or_try_init(load).await?.clone();
-        drop(slot);
-        shares.forget(|id, _| id == digest);
+        self.schedules
+            .shares
+            .slot(digest)
+            .get_or_try_init(load)
+            .await
+            .cloned()
+    }
+
+    async fn take_share(&self, digest: Digest) -> Result<Share, Error> {
+        let piece = self.share(digest).await?;
+        self.schedules.shares.forget(|id, _| id == digest);
         match Arc::unwrap_or_clone(piece) {
             Piece::Share(share) => Ok(share),
             _ => Err(Error::Invalid(format!("{digest} is no share"))),

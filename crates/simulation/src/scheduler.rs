@@ -10,7 +10,7 @@ use protocol::{Client, Error};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use summary::{Basis, Costs, Header, Part, Schedule, Summary};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::site::REACH;
 
@@ -53,6 +53,25 @@ async fn attempt(
     let schedule = Schedule::with_grid(header, parts, grid, Default::default());
     let client = client.sharing_by(NonZeroUsize::MIN.saturating_add(random.random_range(0..3)));
     offers.set(offers.get() + 1);
+    if random.random() {
+        // Its setpoints may yet change, and its copies may grow old.
+        let other = solve(&client, &frozen, random).await?;
+        let draft = if random.random_bool(0.7) {
+            &schedule
+        } else {
+            &other
+        };
+        _ = timeout(
+            Duration::from_millis(500),
+            client.offer_draft(&frozen, draft.parts()),
+        )
+        .await;
+        sleep(Duration::from_millis(
+            [0, 0, 50, 300, 5000][random.random_range(0..5)],
+        ))
+        .await;
+        offers.set(offers.get() + 1);
+    }
     client.publish_from(&frozen, &schedule, None, used).await
 }
 

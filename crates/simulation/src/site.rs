@@ -42,6 +42,8 @@ pub struct Plant {
     settled: BTreeSet<Timestamp>,
     /// The cycles whose setpoints it followed.
     pub followed: BTreeSet<u64>,
+    /// How many drafts it has had, if it takes any.
+    pub drafts: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -208,6 +210,15 @@ impl Site for BoxSite {
             true => Err(Rejection::new(Verdict::Failed, "")),
             false => Ok(()),
         }
+    }
+
+    fn takes_drafts(&self) -> bool {
+        self.plant().drafts.is_some()
+    }
+
+    async fn rehearse(self: &Arc<Self>, setting: &Setting, draft: Delivery, private: Vec<u8>) {
+        self.plant().drafts.iter_mut().for_each(|it| *it += 1);
+        _ = self.verify(setting, &draft, Some(private)).await;
     }
 
     async fn follow(self: &Arc<Self>, cycle: u64, setting: &Setting, pass: Option<Pass<()>>) {

@@ -24,6 +24,8 @@ pub struct Verdict {
     pub failures: Vec<String>,
     pub schedules: usize,
     pub versions: usize,
+    /// How many drafts areas have verified.
+    pub drafts: usize,
     /// Every call of every client, with its time. It is the same whenever a seed is run.
     pub history: String,
 }
@@ -101,6 +103,7 @@ impl World {
             failures: self.failures,
             schedules: record.end.schedules.len(),
             versions: payloads.len(),
+            drafts: self.sites.values().filter_map(|it| it.plant().drafts).sum(),
             history,
         }
     }

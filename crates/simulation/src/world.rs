@@ -306,9 +306,10 @@ impl World {
         (self.sites).insert(name.into(), BoxSite::new(identity_on(name)));
     }
 
-    /// Has each scheduler publish in pieces, from its next start.
+    /// Has each scheduler publish in pieces, and offer drafts, from its next start.
     pub fn publish_in_pieces(&mut self) {
         self.offers.get_or_insert_default();
+        (self.sites.values()).for_each(|it| _ = it.plant().drafts.get_or_insert(0));
     }
 
     /// Gives each machine a second disk for its key, from its next start.

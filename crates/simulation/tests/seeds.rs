@@ -59,11 +59,14 @@ fn history_that_moves_to_faulty_stores_is_all_served() {
 
 #[test]
 fn a_schedule_in_pieces_is_whole_whatever_fails_in_the_middle_of_publishing() {
-    (0..40).into_par_iter().for_each(|seed| {
+    let run = |seed| {
         let verdict = simulate_pieces(seed);
         assert!(verdict.is_clean(), "seed {seed}: {verdict}");
         assert!(verdict.schedules >= 3, "seed {seed}: {verdict}");
-    });
+        verdict.drafts
+    };
+    let drafts: usize = (0..40).into_par_iter().map(run).sum();
+    assert!(drafts > 40, "{drafts}");
 }
 
 #[test]

@@ -111,6 +111,8 @@ pub struct StationRunner {
     /// When the last such question that has ended was put, by the boot clock. `None` if none is ever put.
     time_asked: watch::Sender<Option<Duration>>,
     revision: watch::Sender<Current>,
+    /// Held while a draft is verified, so that its schedule waits for what that finds.
+    rehearsing: Mutex<()>,
     /// More may join them while one is on its way.
     queued_switches: Mutex<Vec<inputs::Switch>>,
     /// What the registry should note, once this copy is active.

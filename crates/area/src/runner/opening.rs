@@ -131,6 +131,7 @@ impl StationRunner {
             state: Mutex::new((state, events)),
             post: EventSender(sender, Arc::default()),
             past: past::PastFile::new(config),
+            rehearsing: Mutex::default(),
             queued_switches: Mutex::default(),
             jobs,
             wake: watch::Sender::default(),

@@ -149,13 +149,13 @@ impl StationRunner {
         }
     }
 
-    /// It blocks.
-    fn check(
+    /// What a delivery is to be judged on, and the orders that it would give. It blocks.
+    fn to_check(
         &self,
         setting: &Setting,
         delivery: Delivery,
         private: Option<Vec<u8>>,
-    ) -> Result<Checked, Rejection> {
+    ) -> Result<(search::Rest, Orders), Rejection> {
         let unpack = |bytes: Vec<u8>| {
             let index = PrivateProof::decode("the proof", &bytes)?.evidence;
             anyhow::Ok((
@@ -180,7 +180,18 @@ impl StationRunner {
             let case = state.case_to_follow(setting, like.as_ref());
             case.map(|it| state.rest_of(it, setting.is_live))
         });
-        match search::verify(&rest.map_err(Rejection::unverifiable)?, orders) {
+        Ok((rest.map_err(Rejection::unverifiable)?, orders))
+    }
+
+    /// It blocks.
+    fn check(
+        &self,
+        setting: &Setting,
+        delivery: Delivery,
+        private: Option<Vec<u8>>,
+    ) -> Result<Checked, Rejection> {
+        let (rest, orders) = self.to_check(setting, delivery, private)?;
+        match search::verify(&rest, orders) {
             (checked, None) => Ok(checked.expect("a pass has outputs")),
             (checked, Some(rejection)) => {
                 checked
@@ -372,10 +383,32 @@ impl Site for StationRunner {
             .await;
         }
         self.blocking(move |station| {
+            drop(lock(&station.rehearsing));
             let _turn = station.await_turn(Urgency::Verification);
             station.check(&setting, delivery, private)
         })
         .await
+    }
+
+    fn takes_drafts(&self) -> bool {
+        self.solver.has_threads
+    }
+
+    /// The verdict is thrown away. What its searches found stays in their memory, where it is used only
+    /// for the same input, proof and setpoints.
+    async fn rehearse(self: &Arc<Self>, setting: &Setting, draft: Delivery, private: Vec<u8>) {
+        let (setting, wanted) = (self.own(setting), Arc::new(()));
+        let is_wanted = Arc::downgrade(&wanted);
+        self.blocking(move |station| {
+            let _turn = station.await_turn(Urgency::Errand);
+            let _rehearsing = lock(&station.rehearsing);
+            if is_wanted.strong_count() > 0
+                && let Ok((rest, orders)) = station.to_check(&setting, draft, Some(private))
+            {
+                search::verify(&rest, orders);
+            }
+        })
+        .await;
     }
 
     fn reported(&self, cycle: u64, verdict: ledger::Verdict) {

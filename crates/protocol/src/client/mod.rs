@@ -92,6 +92,7 @@ pub struct Client {
     limit: Duration,
     /// The areas in each share of a schedule, unless that goes by their number.
     share: Option<NonZeroUsize>,
+    drafted: Arc<pieces::Drafted>,
     /// Rung as each heartbeat is sent.
     beats: Arc<tokio::sync::Notify>,
 }
@@ -159,6 +160,7 @@ impl Client {
             history: history.map(Arc::new),
             limit: Duration::MAX,
             share: None,
+            drafted: Arc::default(),
             beats: Arc::default(),
         }
     }

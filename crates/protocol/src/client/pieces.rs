@@ -5,17 +5,18 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Frozen, Rule};
-use summary::{Digest, Head, Schedule, Share};
+use summary::{Digest, Head, Part, Schedule, Share};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::reads::intact;
-use crate::calls::{Call, Message, Ping, ReadSchedule, StorePiece, With};
+use crate::calls::{AwaitDraft, Call, Message, Ping, ReadSchedule, StorePiece, With};
 use crate::{Client, Error};
 
 /// A schedule with no more areas, and no larger a grid's part, goes whole. Pieces would cost it two
@@ -29,6 +30,12 @@ const MOST_IN_A_SHARE: usize = 256;
 /// For each replica, so that one piece can arrive while another is checked, and a third is synced.
 const AT_ONCE: usize = 3;
 const PIECES_A_FETCH: usize = 4;
+/// A little less than replicas trust a piece's copies for. After that, one replica would store them all again.
+const DRAFT_STANDS: Duration = Duration::from_secs(6);
+const DRAFT_WAIT_MS: u32 = 60_000;
+
+/// When the last draft was offered, and its shares. It is locked while they are being stored.
+pub(super) type Drafted = tokio::sync::Mutex<Option<(Instant, Vec<Digest>)>>;
 
 impl Client {
     /// A clone that publishes every schedule in pieces, with so many areas in a share.
@@ -39,29 +46,67 @@ impl Client {
         }
     }
 
+    /// `None` if so small a schedule goes whole.
+    fn areas_in_a_share(&self, areas: usize, grid_bytes: usize) -> Option<usize> {
+        let is_large = areas > WHOLE_AREAS || grid_bytes > WHOLE_GRID_BYTES;
+        let even = areas
+            .div_ceil(SHARES)
+            .clamp(WHOLE_AREAS / 2, MOST_IN_A_SHARE);
+        self.share
+            .map(NonZeroUsize::get)
+            .or(is_large.then_some(even))
+    }
+
+    /// Has the replicas check and store these parts, and give each to its area as a draft. Publishing then
+    /// sends only the shares that differ. It waits for this, so drop it if the parts are outdated.
+    ///
+    /// It takes every frozen area's part, in order of area.
+    pub async fn offer_draft(&self, frozen: &Frozen, parts: &[Part]) -> Result<(), Error> {
+        let (mut drafted, began) = (self.drafted.lock().await, Instant::now());
+        let each = self.areas_in_a_share(parts.len(), 0).unwrap_or(WHOLE_AREAS);
+        let shares = Share::encode_all((frozen.cycle.number, frozen.cycle.start), parts, each);
+        let digests = shares.iter().map(|it| Digest::of(it)).collect();
+        self.deal(frozen, shares.into_iter().map(Bytes::from).collect(), true)
+            .await?;
+        *drafted = Some((began, digests));
+        Ok(())
+    }
+
+    /// One attempt. `None` if no draft comes, or this replica can't give it.
+    pub async fn await_draft(&self, area: &str, cycle: u64) -> Option<Part> {
+        let call = AwaitDraft {
+            area: area.into(),
+            cycle,
+            wait_ms: DRAFT_WAIT_MS,
+        };
+        let draft = self.call_at(&self.replicas.home(), call).await.ok()?;
+        let share = Share::decode(&draft.payload).ok()?;
+        share.parts().iter().find(|it| it.area == area).cloned()
+    }
+
     /// Gives what is left to publish: the head, or the whole of a small schedule.
     pub(super) async fn store_pieces(
         &self,
         frozen: &Frozen,
         schedule: &Schedule,
     ) -> Result<Bytes, Error> {
-        let (areas, grid) = (
-            schedule.parts().len(),
-            schedule.grid().map_or(0, <[u8]>::len),
-        );
-        let each = match self.share {
-            Some(each) => each.get(),
-            None if areas <= WHOLE_AREAS && grid <= WHOLE_GRID_BYTES => {
-                return Ok(schedule.encode().into());
-            }
-            None => areas
-                .div_ceil(SHARES)
-                .clamp(WHOLE_AREAS / 2, MOST_IN_A_SHARE),
+        let grid_bytes = schedule.grid().map_or(0, <[u8]>::len);
+        let Some(each) = self.areas_in_a_share(schedule.parts().len(), grid_bytes) else {
+            return Ok(schedule.encode().into());
         };
         let (head, pieces) = schedule.split(each);
+        // Taken, so that a further attempt sends them all.
+        let drafted = self.drafted.lock().await.take();
+        let drafted = drafted
+            .filter(|it| it.0.elapsed() < DRAFT_STANDS)
+            .map_or(Vec::new(), |it| it.1);
+        let new = head
+            .pieces()
+            .zip(pieces)
+            .filter(|it| !drafted.contains(&it.0));
         let head = Bytes::from(head.encode());
-        let pieces = pieces.into_iter().map(Bytes::from).chain([head.clone()]);
-        match self.deal(frozen.refreezes, pieces.collect()).await {
+        let new = new.map(|it| Bytes::from(it.1)).chain([head.clone()]);
+        match self.deal(frozen, new.collect(), false).await {
             // The cycle may have ended with this very schedule, which only `Publish` can say.
             Err(error) if error.rule() != Some(Rule::Cycle) => Err(error),
             _ => Ok(head),
@@ -69,12 +114,16 @@ impl Client {
     }
 
     /// Returns once every piece is stored, or one is refused.
-    async fn deal(&self, refreezes: u32, pieces: Vec<Bytes>) -> Result<(), Error> {
+    async fn deal(&self, frozen: &Frozen, pieces: Vec<Bytes>, is_draft: bool) -> Result<(), Error> {
         let left = watch::Sender::new(pieces.len());
         let queue = Mutex::new(pieces.into_iter());
         let next = || {
             let payload = queue.lock().expect("no holder panics").next()?;
-            Some(StorePiece { refreezes, payload })
+            Some(StorePiece {
+                refreezes: frozen.refreezes,
+                payload,
+                is_draft,
+            })
         };
         // With no address, it follows the client's own choice, so that some lane always goes on.
         let lane = async |address: Option<&str>| {

@@ -13,7 +13,7 @@ fn roles(method: Method) -> &'static [Role] {
     match method {
         Ping | ListRevocations | ListReleases => &Role::ALL,
         Start | Claim | Heartbeat | Declare | Withdraw | Submit | SetAlarms | NoteInputs
-        | AddReadings | Report | SendPlan => &[Area],
+        | AddReadings | Report | SendPlan | AwaitDraft => &[Area],
         Renew => &[Area, Operator, Scheduler, Viewer],
         Switch => &[Area, Admin],
         StorePiece | Publish | WatchPlans => &[Scheduler],

@@ -135,7 +135,7 @@ fn cost(method: Method) -> f64 {
     use Method::*;
     match method {
         Ping | Heartbeat | ListRevocations | Watch | WatchFleet | Receive | ReadSetpoints
-        | SendPlan => 1.0,
+        | SendPlan | AwaitDraft => 1.0,
         _ => 10.0,
     }
 }

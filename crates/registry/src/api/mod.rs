@@ -179,6 +179,7 @@ impl<'a> Visit<'a> {
             Method::ReadFrozen => run(body, move |call| self.read_frozen(call)),
             Method::ReadInputs => run(body, move |call| self.read_inputs(call)),
             Method::Fetch => run(body, move |call| self.fetch(call)),
+            Method::AwaitDraft => run(body, move |call| self.await_draft(call)),
             Method::Receive => run(body, move |call| self.receive(call)),
             Method::ReadSchedule => run(body, move |call| self.read_schedule(call)),
             Method::ReadSetpoints => run(body, move |call| self.read_setpoints(call)),

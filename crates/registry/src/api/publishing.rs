@@ -22,7 +22,11 @@ type Secured = (Vec<Target>, Vec<Stored>);
 impl Visit<'_> {
     pub async fn store_piece(
         self,
-        StorePiece { refreezes, payload }: StorePiece,
+        StorePiece {
+            refreezes,
+            payload,
+            is_draft,
+        }: StorePiece,
     ) -> Result<Done, Error> {
         let digest = Digest::of(&payload);
         let piece = self.replica.schedules.piece(digest, &payload).await?;
@@ -38,7 +42,10 @@ impl Visit<'_> {
                 .map(|()| frozen.cycle.clone())
         };
         let cycle = self.with_frozen(number, refreezes, check).await??;
-        (self.replica.take_piece((digest, payload), &piece, &cycle)).await?;
+        (self
+            .replica
+            .take_piece((digest, payload), &piece, &cycle, is_draft))
+        .await?;
         Ok(Done {})
     }
 

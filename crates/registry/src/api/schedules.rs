@@ -1,16 +1,20 @@
 //! Handing a schedule out.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledger::Published;
 use protocol::calls::{
-    Encoded, ListCycles, MAX_MESSAGE_BYTES, ReadSchedule, ReadSetpoints, Receive, Setpoints, With,
+    AwaitDraft, Draft, Encoded, ListCycles, MAX_MESSAGE_BYTES, ReadSchedule, ReadSetpoints,
+    Receive, Setpoints, With,
 };
 use protocol::{Error, Span};
 use summary::{Head, Schedule};
+use tokio::time::timeout;
 
 use super::Visit;
+use super::reads::MAX_WAIT;
 use crate::schedules::at_length;
 
 /// It leaves room for the rest of the reply.
@@ -29,6 +33,22 @@ impl Visit<'_> {
             schedule_id: schedule.id(),
             payload: delivery.encode().into(),
         })
+    }
+
+    /// Until they are published, an area's setpoints are for its own eyes.
+    pub async fn await_draft(self, call: AwaitDraft) -> Result<Draft, Error> {
+        self.check_is(&call.area)?;
+        let limit = Duration::from_millis(call.wait_ms.into()).min(MAX_WAIT);
+        let draft = timeout(
+            limit,
+            self.replica.schedules.draft_for(&call.area, call.cycle),
+        )
+        .await;
+        self.peek(|_| Ok(()))?;
+        let payload = draft
+            .map_err(|_| Error::NotFound("no draft has come".into()))?
+            .into();
+        Ok(Draft { payload })
     }
 
     pub async fn read_setpoints(self, call: ReadSetpoints) -> Result<Setpoints, Error> {

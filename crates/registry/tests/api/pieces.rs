@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use bytes::Bytes;
 use ledger::{Frozen, Rule};
-use protocol::calls::{MAX_MESSAGE_BYTES, Offer, ReadSchedule, StorePiece};
+use protocol::calls::{AwaitDraft, MAX_MESSAGE_BYTES, Offer, ReadSchedule, StorePiece};
 use protocol::{Client, Error, Span};
 use summary::{Digest, Head, Schedule};
 
@@ -27,7 +27,11 @@ async fn offer(scheduler: &Client, head: &Head) -> Result<(), Error> {
 
 async fn store(scheduler: &Client, piece: &[u8]) -> Result<(), Error> {
     let (refreezes, payload) = (0, Bytes::copy_from_slice(piece));
-    let stored = scheduler.call(StorePiece { refreezes, payload });
+    let stored = scheduler.call(StorePiece {
+        refreezes,
+        payload,
+        is_draft: false,
+    });
     stored.await.map(drop)
 }
 
@@ -133,4 +137,40 @@ async fn a_head_is_refused_unless_its_pieces_are_stored_sound_and_all_of_it() {
     scheduler.deliver_inputs(0, changes).await.unwrap();
     assert_eq!(offer(&scheduler, &outside).await.unwrap_err(), refusal);
     offer(&scheduler, &head).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_draft_reaches_only_its_own_area_and_binds_nobody() {
+    let exchange = Exchange::new().await;
+    let (area, _session) = exchange.ready("a").await;
+    let scheduler = exchange.client("scheduler:1").sharing_by(NonZeroUsize::MIN);
+    let frozen = scheduler.close(1).await.unwrap();
+    let asking = |mw| schedule(&frozen, |parts| parts[0].setpoints[0][0] = mw);
+    let ask = |of: &str| {
+        area.call(AwaitDraft {
+            area: of.into(),
+            cycle: 1,
+            wait_ms: 0,
+        })
+    };
+    let outside = scheduler.offer_draft(&frozen, asking(99.0).parts()).await;
+    assert_eq!(outside.unwrap_err().rule(), Some(Rule::Schedule));
+    assert!(matches!(ask("a").await, Err(Error::NotFound(_))));
+
+    let (draft, last) = (asking(5.0), asking(6.0));
+    let (heard, offered) = tokio::join!(
+        area.await_draft("a", 1),
+        scheduler.offer_draft(&frozen, draft.parts())
+    );
+    assert_eq!((heard.as_ref(), offered), (draft.part("a"), Ok(())));
+    assert!(matches!(ask("b").await, Err(Error::Denied(_))));
+    assert!(matches!(
+        area.receive("a", 1).await,
+        Err(Error::NotFound(_))
+    ));
+
+    // The other two areas' shares are the draft's.
+    scheduler.publish(&frozen, &last).await.unwrap();
+    assert_eq!(area.receive("a", 1).await.ok(), last.delivery("a"));
+    assert!(scheduler.schedule(1).await.unwrap() == last);
 }

@@ -102,6 +102,10 @@ impl Share {
         })
     }
 
+    pub fn parts(&self) -> &[Part] {
+        &self.parts
+    }
+
     pub fn is_in(bytes: &[u8]) -> bool {
         bytes.starts_with(&SHARE.magic)
     }

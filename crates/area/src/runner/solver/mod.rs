@@ -65,7 +65,7 @@ pub struct Solver {
     settings: Settings,
     threads: Option<usize>,
     gate_waits: bool,
-    has_threads: bool,
+    pub has_threads: bool,
     archives: bool,
     /// Its lock also makes a new run wait until an abandoned one has let go of its memory.
     warm: Mutex<WarmStart>,

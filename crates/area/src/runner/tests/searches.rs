@@ -291,3 +291,28 @@ fn work_at_leisure_stays_out_of_the_gaps_in_a_rush() {
     drop(first);
     assert!(!run());
 }
+
+#[tokio::test]
+async fn a_draft_gives_no_outputs_and_its_verdict_counts_for_no_other_input() {
+    let (rig, now) = (Rig::new(), setting(0));
+    let station = &rig.station;
+    let case = station.input(&now).await.study.unwrap().day;
+    let proof = station.summarise(&case, None).await.unwrap();
+    let summary = summary::Summary::decode(&proof.summary).unwrap();
+    let basis = Basis::Summary {
+        version: 1,
+        digest: Digest::of(&proof.summary),
+        quality: Quality::Full,
+    };
+    let draft = delivery(
+        0,
+        basis,
+        dispatcher::complete(&summary, &[[-1.0, 0.0]; 2]).unwrap(),
+    );
+    let verify = || station.verify(&now, &draft, Some(proof.private.clone()));
+    (rig.drive(station.rehearse(&now, draft.clone(), proof.private.clone()))).await;
+    assert!(rig.status().followed.is_none() && rig.status().result.is_none());
+    assert!(verify().await.is_ok());
+    rig.put("profiles.csv", &forecast([0.0; 4]));
+    assert!(verify().await.is_err());
+}
