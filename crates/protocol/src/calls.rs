@@ -176,7 +176,8 @@ plain! {
     WatchFleet { after: u64, wait_ms: u32, gate_only: bool, changed_only: bool }
     ReadFrozen { cycle: u64 }
     Fetch { digests: Vec<Digest> }
-    Payloads { payloads: Vec<Bytes> }
+    /// One that has a base is a [`crate::patch`] against that.
+    Payloads { payloads: Vec<Bytes>, bases: Vec<Option<Digest>> }
     Receive { area: String, cycle: u64, wait_ms: u32 }
     ReadSchedule { cycle: u64 }
     Encoded { schedule_id: ScheduleId, payload: Bytes }

@@ -23,7 +23,7 @@ pub mod web;
 mod wire;
 
 pub use calls::{Health, Member, Span, Submission};
-pub use client::{Client, Connection, History, PlanWatch, Session, Survey, Vetted};
+pub use client::{Bases, Client, Connection, History, PlanWatch, Session, Survey, Vetted};
 pub use error::Error;
 pub use grpc::{Grpc, MOST_UNREAD_BYTES, Resolver, Trunk, pair, serve};
 pub use identity::{Caller, Credentials, Identity, Role, read_serial};

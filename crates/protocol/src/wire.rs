@@ -62,6 +62,16 @@ macro_rules! as_text {
 }
 as_text!(Timestamp, Digest);
 
+/// A list has no other way to leave one out.
+impl Wire<String> for Option<Digest> {
+    fn pack(self) -> String {
+        self.map_or(String::new(), Digest::pack)
+    }
+    fn unpack(wire: String) -> Result<Self, String> {
+        (!wire.is_empty()).then(|| Digest::unpack(wire)).transpose()
+    }
+}
+
 impl Wire<String> for Revision {
     fn pack(self) -> String {
         self.to_string()
@@ -281,8 +291,7 @@ structs! {
     WatchFleet = WatchFleetRequest { after, wait_ms, gate_only, changed_only }
     ReadFrozen = ReadFrozenRequest { cycle }
     ReadInputs = ReadInputsRequest { version, after, wait_ms }
-    Fetch = FetchRequest { digests }
-    Payloads = Payloads { payloads }
+    Payloads = Payloads { payloads, bases }
     Receive = ReceiveRequest { area, cycle, wait_ms }
     StorePiece = StorePieceRequest { refreezes, payload, is_draft }
     AwaitDraft = AwaitDraftRequest { area, cycle, wait_ms }
@@ -345,6 +354,7 @@ extended! {
     RevokeAll = RevokeAllRequest { identity, issued_before, keep, keep_issued, note, notice }
         + unaware_before: Option<Timestamp>;
     ReadSchedule = ReadScheduleRequest { cycle } + takes_head: bool;
+    Fetch = FetchRequest { digests } + takes_patches: bool;
     Close = CloseRequest { cycle } + delay_s: Option<u32>;
     AddReplica = AddReplicaRequest { id, address } + seen: Option<u64>;
     RemoveReplica = RemoveReplicaRequest { id } + seen: Option<u64>;

@@ -57,7 +57,11 @@ impl Links {
             bytes += share;
         }
         let payloads = vec![vec![0; REPLY_BYTES].into()];
-        Payloads { payloads }.encode()
+        Payloads {
+            payloads,
+            bases: Vec::new(),
+        }
+        .encode()
     }
 }
 

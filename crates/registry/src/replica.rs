@@ -28,7 +28,9 @@ use crate::leader::Leader;
 use crate::limping::Limping;
 use crate::membership::Members;
 use crate::memory::MachineMemory;
-use crate::payloads::{self, Fetcher, Missing, Purpose, Repair, Spreader, Stocktake, Stored};
+use crate::payloads::{
+    self, Fetcher, Missing, Patch, Purpose, Repair, Spreader, Stocktake, Stored,
+};
 use crate::peers::{Former, Lanes, Peers};
 use crate::receipts::Receipts;
 use crate::recovery::Recovery;
@@ -364,13 +366,13 @@ impl Replica {
         purpose: Purpose,
         cycle: Option<&Cycle>,
     ) -> Result<Stored, Unavailable> {
-        self.store(bytes, (purpose, None), cycle).await
+        self.store((bytes, None), (purpose, None), cycle).await
     }
 
-    /// The same for a summary, which waits for its operator's turn.
+    /// The same for a summary, which waits for its operator's turn. It may have come as a patch.
     pub(crate) async fn store_summary(
         &self,
-        bytes: Bytes,
+        bytes: (Bytes, Option<Patch>),
         operator: &str,
         cycle: &Cycle,
     ) -> Result<Stored, Unavailable> {
@@ -379,7 +381,7 @@ impl Replica {
 
     async fn store(
         &self,
-        bytes: Bytes,
+        bytes: (Bytes, Option<Patch>),
         kind: (Purpose, Option<&str>),
         cycle: Option<&Cycle>,
     ) -> Result<Stored, Unavailable> {

@@ -15,7 +15,7 @@ use crate::horizon::Witness;
 use crate::leader::Task;
 use crate::limping::Echo;
 use crate::membership::StoredMembers;
-use crate::payloads::{Fetch, IsWhole, Upload};
+use crate::payloads::{Fetch, IsWhole, Upload, UploadPatch};
 use crate::peers::{Call, PREFIX};
 use crate::receipts::Receipt;
 use crate::recovery::{CopyLog, Override, Recover};
@@ -140,6 +140,7 @@ fn route<'a>(own: &'a Replica, method: &str, body: Bytes) -> BoxFuture<'a, Resul
             }
             own.spreader.keep(upload).await?
         },
+        call: UploadPatch => own.spreader.keep_patched(call).await?,
         call: Fetch => own.fetcher.answer(call).await?,
         call: Receipt => own.keep_receipt(call),
         call: IsWhole => own.repair.is_whole(call).await,

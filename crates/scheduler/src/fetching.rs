@@ -11,7 +11,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use protocol::calls::{HEARTBEAT, MAX_FETCH, Ping};
-use protocol::{Client, Error};
+use protocol::{Bases, Client, Error};
 use summary::Digest;
 use tokio::time::{Instant, sleep};
 
@@ -28,6 +28,7 @@ pub type Batch = Vec<(Digest, Result<Bytes, String>)>;
 
 pub struct Fetcher {
     pub client: Client,
+    bases: Bases,
     /// The last window, and when it was set.
     window: Mutex<(usize, Instant)>,
 }
@@ -35,7 +36,11 @@ pub struct Fetcher {
 impl Fetcher {
     pub fn new(client: Client) -> Self {
         let window = (WINDOWS[0], Instant::now()).into();
-        Self { client, window }
+        Self {
+            client,
+            bases: Bases::default(),
+            window,
+        }
     }
 
     pub async fn fetch(&self, mut wanted: &[Digest], arrived: impl Fn(Batch)) -> Result<(), Error> {
@@ -79,7 +84,7 @@ impl Fetcher {
     }
 
     async fn fetch_batch(&self, batch: &[Digest]) -> Result<Batch, Error> {
-        let payloads: Vec<_> = match self.client.fetch(batch).await {
+        let payloads: Vec<_> = match self.bases.fetch(&self.client, batch).await {
             Err(Error::NotFound(_)) => {
                 // One lost payload must not take the others with it.
                 let each = batch.chunks(1).map(|digest| self.client.fetch(digest));
@@ -139,7 +144,11 @@ mod tests {
                 }
                 self.calls.fetch_sub(1, Relaxed);
                 let payloads = vec![Bytes::new(); count];
-                Ok(Payloads { payloads }.encode())
+                Ok(Payloads {
+                    payloads,
+                    bases: Vec::new(),
+                }
+                .encode())
             })
         }
     }

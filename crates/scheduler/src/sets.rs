@@ -221,7 +221,12 @@ mod tests {
         fn call(&self, _: &str, _: &str, body: Bytes) -> BoxFuture<'_, Result<Bytes, Error>> {
             let payloads = vec![self.0.clone()];
             match Fetch::decode(body).is_ok_and(|it| it.digests == [Digest::of(&self.0)]) {
-                true => ready(Ok(Payloads { payloads }.encode())).boxed(),
+                true => ready(Ok(Payloads {
+                    payloads,
+                    bases: Vec::new(),
+                }
+                .encode()))
+                .boxed(),
                 false => pending().boxed(),
             }
         }

@@ -214,6 +214,10 @@ impl<'a> StoredSummary<'a> {
         stored.check_size().map(|()| stored)
     }
 
+    pub fn area(&self) -> &str {
+        &self.area
+    }
+
     /// The first period's `plan` and `tolerance_mva`.
     pub fn first_plan(&self) -> Option<([f64; 2], Option<f64>)> {
         self.periods.first().map(|it| (it.plan, it.tolerance_mva))

@@ -3,6 +3,7 @@
 //! Each method repeats its call until a replica gives a final answer. Dropping the future is always
 //! safe, and leaves the call's fate unknown.
 
+mod bases;
 mod hedge;
 mod history;
 mod inputs;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use summary::Schedule;
 
+pub use bases::Bases;
 pub use history::History;
 pub use plans::PlanWatch;
 pub use session::Session;

@@ -19,7 +19,7 @@ use crate::burst::{self, all, millis, timed};
 use crate::servers::{Servers, Site};
 
 pub const START: Timestamp = Timestamp::UNIX_EPOCH;
-const PERIODS: usize = 96;
+pub const PERIODS: usize = 96;
 /// The areas that take turns to make the small writes, each within its rate limit.
 pub const WITHDRAWERS: usize = 20;
 

@@ -9,6 +9,8 @@ mod cycles;
 mod etcd;
 mod fleet;
 mod history;
+mod links;
+mod publish;
 mod remote;
 mod replay;
 mod servers;
@@ -57,6 +59,8 @@ enum Mode {
     Replay(replay::Replay),
     /// Run whole cycles, and time the replicas' own part of them
     Cycles(cycles::Cycles),
+    /// Time publishing and a calm cycle's summaries, as if each process had a machine's link
+    Publish(publish::Publish),
     /// Time a restart on a long history, and a wiped replica that copies it
     History(history::History),
     /// Move years of history to a store, and then time recovery, a backup and reads of an old cycle
@@ -91,6 +95,9 @@ fn main() -> Result<()> {
         }
         Some(Mode::Cycles(cycles)) => args.report("cycles", |folder| {
             runtime.block_on(cycles.run(folder, replicas, args.areas, bytes))
+        }),
+        Some(Mode::Publish(publish)) => args.report("publish", |folder| {
+            runtime.block_on(publish.run(folder, replicas, args.areas))
         }),
         Some(Mode::History(history)) => match &history.write {
             Some(state) => history.invent(state, replicas),

@@ -92,7 +92,12 @@ impl Site {
     }
 
     pub fn start(&mut self, id: usize) -> Result<()> {
-        let peers = (1..).zip(self.addresses());
+        self.start_dialling(id, self.addresses())
+    }
+
+    /// It reaches the replicas at these addresses.
+    pub fn start_dialling(&mut self, id: usize, addresses: Vec<String>) -> Result<()> {
+        let peers = (1..).zip(addresses);
         let config = serde_json::to_string(&Config {
             id: id as u64,
             listen: self.addresses[id - 1],
@@ -118,8 +123,12 @@ impl Site {
     }
 
     pub fn connect(&self, role: Role, name: &str) -> Result<Client> {
+        self.connect_to(self.addresses(), role, name)
+    }
+
+    pub fn connect_to(&self, replicas: Vec<String>, role: Role, name: &str) -> Result<Client> {
         Client::connect(&Connection {
-            replicas: self.addresses(),
+            replicas,
             identity: self.issue(role, name)?,
             history: None,
             sync_history: false,

@@ -169,12 +169,26 @@ impl Visit<'_> {
         frozen.ok_or(refusal.into())
     }
 
-    pub async fn fetch(self, Fetch { digests }: Fetch) -> Result<Payloads, Error> {
+    pub async fn fetch(
+        self,
+        With(Fetch { digests }, takes_patches): With<Fetch, bool>,
+    ) -> Result<Payloads, Error> {
         if digests.len() > MAX_FETCH {
             let limit = format!("one call fetches {MAX_FETCH} summaries at most");
             return Err(Error::Invalid(limit));
         }
         self.check_in().await?;
+        if takes_patches && self.reads_all() {
+            let find = async |&digest| match self.replica.spreader.patches.get(digest) {
+                Some(patch) => Ok((patch.bytes, Some(patch.base))),
+                None => self.replica.payload(digest).await.map(|it| (it, None)),
+            };
+            let (payloads, bases) = try_join_all(digests.iter().map(find))
+                .await?
+                .into_iter()
+                .unzip();
+            return Ok(Payloads { payloads, bases });
+        }
         let payloads = try_join_all(digests.iter().map(|&it| self.replica.payload(it))).await?;
         if !self.reads_all() {
             // A summary names its area, and only that area could have submitted it.
@@ -191,7 +205,10 @@ impl Visit<'_> {
                 self.peek(|ledger| self.check_reads(ledger, &area.unwrap_or_default()))?;
             }
         }
-        Ok(Payloads { payloads })
+        Ok(Payloads {
+            payloads,
+            bases: Vec::new(),
+        })
     }
 }
 

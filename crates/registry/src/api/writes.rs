@@ -17,7 +17,7 @@ use super::access::allow;
 use super::limits::{Use, Write};
 use crate::Holding;
 use crate::barrier::PROMPT;
-use crate::payloads::Stored;
+use crate::payloads::{Patch, Stored};
 
 /// How long a patch waits for this disk to give its base.
 const BASE_LIMIT: Duration = Duration::from_millis(100);
@@ -159,7 +159,7 @@ impl Visit<'_> {
         self.screen().await?;
         let payload = match base {
             Some(base) => (self.unpatched(&stamp.area, base, &submission.payload)).await?,
-            None => submission.payload,
+            None => submission.payload.clone(),
         };
         let summary = Summary::decode(&payload).map_err(Error::invalid)?;
         self.check_is(&summary.area)?;
@@ -179,6 +179,11 @@ impl Visit<'_> {
             error_mva: periods.iter().map(|it| it.error_mva).fold(0.0, f64::max),
             digest: Digest::of(&payload),
         };
+        let patch = base.map(|base| Patch {
+            base,
+            digest: version.digest,
+            bytes: submission.payload,
+        });
         let cycle = self.cycle_from(version.cycle).await?;
         let may_accept =
             (cycle.number, cycle.start, cycle.closed_at) == (version.cycle, version.start, None);
@@ -203,7 +208,9 @@ impl Visit<'_> {
         self.spend(Write::Upload(payload.len()))?;
         // A majority holds the bytes before the log hears of them.
         let operator = self.service.account(self.caller).party.name;
-        let stored = self.replica.store_summary(payload, &operator, &cycle);
+        let stored = self
+            .replica
+            .store_summary((payload, patch), &operator, &cycle);
         let stored = Some(stored.await?);
         self.propose(command, stored).await.map(|_| Done {})
     }

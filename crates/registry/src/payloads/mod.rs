@@ -4,6 +4,7 @@ mod copies;
 mod fetch;
 mod moved;
 mod pages;
+mod patches;
 mod repair;
 mod scrub;
 mod spread;
@@ -12,9 +13,10 @@ mod turns;
 mod unused;
 
 pub use fetch::{Fetch, Fetcher, Missing};
+pub use patches::Patch;
 pub use repair::{IsWhole, Repair};
 pub use scrub::scrub;
-pub use spread::{Holders, Spreader, Stored, Upload};
+pub use spread::{Holders, Spreader, Stored, Upload, UploadPatch};
 pub use stocktake::Stocktake;
 pub use unused::remove_unused_uploads;
 

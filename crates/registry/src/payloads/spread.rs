@@ -2,7 +2,7 @@
 //!
 //! A replica with time to spare sends it to every voter at once. In a burst it sends only as many
 //! copies as make a majority, to the least busy replicas, and repair makes the rest afterwards.
-//! Operators take turns.
+//! Operators take turns. A summary that came as a small patch goes on as that, to every voter.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::copies::Copies;
+use super::patches::{Patch, Patches};
 use super::turns::{Turn, Turns};
 use crate::peers::{Lane, Peers, call};
 use crate::rule::{Boot, ReplicaId, is_majority};
@@ -47,11 +48,22 @@ pub struct Upload {
     is_express: bool,
 }
 call!(Upload -> (Digest, Boot), _, 10, fn lane(&self) -> Lane {
-    match self.is_express {
+    lane_for(self.is_express)
+});
+
+/// The same for a summary, as a patch. It has no answer from a replica that needs the whole.
+#[derive(Serialize, Deserialize)]
+pub struct UploadPatch(Patch, Option<Destination>, #[serde(skip)] bool);
+call!(UploadPatch -> Option<(Digest, Boot)>, _, 10, fn lane(&self) -> Lane {
+    lane_for(self.2)
+});
+
+fn lane_for(is_express: bool) -> Lane {
+    match is_express {
         true => Lane::Express,
         false => Lane::Bulk,
     }
-});
+}
 
 impl Upload {
     /// The schedulers' inputs have the same purpose, but are for no cycle.
@@ -88,6 +100,7 @@ pub struct Spreader {
     spreading: Arc<Turns>,
     backlog: Arc<Semaphore>,
     copies: Copies,
+    pub patches: Patches,
     hedged: Counter,
 }
 
@@ -107,6 +120,7 @@ impl Spreader {
             spreading: Turns::new(spreading_bytes, spreading_bytes / LITTLE),
             backlog: Arc::new(Semaphore::new(BACKLOG_BYTES)),
             copies: Copies::default(),
+            patches: Patches::default(),
             hedged: Counter::default(),
         })
     }
@@ -148,14 +162,18 @@ impl Spreader {
     pub async fn spread(
         self: &Arc<Self>,
         voters: &[BTreeSet<ReplicaId>],
-        bytes: Bytes,
+        (bytes, patch): (Bytes, Option<Patch>),
         (purpose, operator): (Purpose, Option<&str>),
         cycle: Option<&Cycle>,
     ) -> io::Result<Stored> {
         let size = bytes.len();
         let turn = OptionFuture::from(operator.map(|it| self.spreading.take(it, size, size))).await;
-        let is_burst =
-            (turn.as_ref()).is_some_and(|it| it.has_waited || self.arriving.is_crowded());
+        let patch = patch
+            .filter(|it| it.is_worthwhile(size))
+            .inspect(|it| self.patches.keep(it));
+        // A copy that is spared is fetched whole later.
+        let is_burst = patch.is_none()
+            && (turn.as_ref()).is_some_and(|it| it.has_waited || self.arriving.is_crowded());
         let upload = Upload {
             purpose,
             destination: cycle.map(Destination::of),
@@ -183,10 +201,12 @@ impl Spreader {
                 self.hedged.inc_by((!is_wanted).into());
                 hoped_for.insert(id);
                 let under_way = self.copies.begin(id, size);
-                copies.push(self.clone().put_on(id, upload.clone()).map(move |copied| {
-                    under_way.end(copied.is_ok());
-                    (id, copied)
-                }));
+                copies.push(self.clone().put_on(id, upload.clone(), patch.clone()).map(
+                    move |copied| {
+                        under_way.end(copied.is_ok());
+                        (id, copied)
+                    },
+                ));
             }
             match timeout(PATIENCE, copies.next()).await {
                 Ok(Some((_, Ok((digest, boot))))) => {
@@ -233,11 +253,40 @@ impl Spreader {
         everyone
     }
 
-    async fn put_on(self: Arc<Self>, id: ReplicaId, upload: Upload) -> io::Result<(Digest, Boot)> {
-        match id == self.me {
-            true => self.keep(upload).await,
-            false => self.peers.call(id, upload).await,
+    async fn put_on(
+        self: Arc<Self>,
+        id: ReplicaId,
+        upload: Upload,
+        patch: Option<Patch>,
+    ) -> io::Result<(Digest, Boot)> {
+        if id == self.me {
+            return self.keep(upload).await;
         }
+        if let Some(patch) = patch
+            && let Some(saved) = (self.peers.call(
+                id,
+                UploadPatch(patch, upload.destination, upload.is_express),
+            ))
+            .await?
+        {
+            return Ok(saved);
+        }
+        self.peers.call(id, upload).await
+    }
+
+    pub async fn keep_patched(
+        &self,
+        UploadPatch(patch, destination, _): UploadPatch,
+    ) -> io::Result<Option<(Digest, Boot)>> {
+        let Some(payload) = patch.apply(&self.store).await else {
+            return Ok(None);
+        };
+        self.patches.keep(&patch);
+        (self
+            .store
+            .put_upload(payload, Purpose::Summary, destination))
+        .await?;
+        Ok(Some((patch.digest, self.peers.own_boot())))
     }
 
     /// Syncs this replica's own copy.

@@ -11,6 +11,7 @@ mod lasting;
 mod late;
 mod limping;
 mod members;
+mod patches;
 mod payloads;
 mod polls;
 mod revocations;

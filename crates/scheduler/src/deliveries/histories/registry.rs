@@ -99,7 +99,10 @@ impl Registry {
         let found = call.digests.iter().map(|it| state.stored.payloads.get(it));
         let payloads = found.map(Option::<&Bytes>::cloned).collect::<Option<_>>();
         let payloads = payloads.ok_or(Error::NotFound("no such payload".into()))?;
-        Ok(Payloads { payloads })
+        Ok(Payloads {
+            payloads,
+            bases: Vec::new(),
+        })
     }
 }
 
