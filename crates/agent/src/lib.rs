@@ -64,7 +64,8 @@ pub async fn run<S: Site>(
     coarse: bool,
 ) -> Result<Infallible, Error> {
     loop {
-        match run_session(area, client, disk.clone(), site, coarse).await {
+        // It is so large that an unoptimised caller's copies of it would fill a stack.
+        match Box::pin(run_session(area, client, disk.clone(), site, coarse)).await {
             Ok(()) => tracing::warn!(
                 "the registry has gone back to an earlier state, so the area starts afresh"
             ),

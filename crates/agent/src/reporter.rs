@@ -235,7 +235,7 @@ impl<S: Site> Agent<'_, S> {
                 let delivery = tokio::select! {
                     biased;
                     delivery = self.client.await_delivery(self.area, cycle.number) => delivery,
-                    never = Box::pin(self.rehearse(&cycle)), if self.site.takes_drafts() => match never {},
+                    never = self.rehearse(&cycle), if self.site.takes_drafts() => match never {},
                 };
                 self.awaited
                     .send_replace((cycle.number, Some(delivery.ok())));
