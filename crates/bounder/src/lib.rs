@@ -169,11 +169,12 @@ impl<'a> Bounder<'a> {
         let limits = (limits.sides()).map(|(normal, mva)| widen(&(normal, mva / base)));
         loose.extend(limits.filter(|side| corners.iter().any(|&it| dot(side.0, it) > side.1)));
         let mut hull = Polygon::within(loose.iter().copied());
-        hull = self.cut(&problem, hull, guide, disputed);
+        // Care gains next to nothing while curves are untied, but earlier releases' polygons had it.
+        hull = self.cut(&problem, hull, guide, disputed, !self.day.is_compared());
         // This comes second, so that the polygon lies within an earlier release's.
         if !period.responses.is_empty() {
             problem.tie_responses(self.day);
-            hull = self.cut(&problem, hull, guide, disputed);
+            hull = self.cut(&problem, hull, guide, disputed, true);
         }
         let Polygon(hull) = hull;
         let facets = polygon::facets(&polygon::sides(&loose, &hull), base);
@@ -183,13 +184,14 @@ impl<'a> Bounder<'a> {
         )
     }
 
-    /// Cuts a polygon by the first pass's bounds, and by the careful pass's where those may gain.
+    /// Cuts a polygon by the first pass's bounds, and by the careful pass's where those may gain, if it `is_careful`.
     fn cut(
         &self,
         problem: &Problem,
         hull: Polygon,
         (hints, offered): (&[Hinted], &Polygon),
         disputed: &[Complex],
+        is_careful: bool,
     ) -> Polygon {
         let (curves, slack, exchanges) = self.curves(problem, hints);
         let base = self.day.network.base_mva;
@@ -209,7 +211,11 @@ impl<'a> Bounder<'a> {
             true => outline,
             false => Polygon(offered.0.iter().map(|corner| corner / base).collect()),
         };
-        for pass in 0..if is_wide { 2 } else { usize::from(is_loose) } {
+        for pass in 0..if is_wide {
+            2
+        } else {
+            usize::from(is_loose && is_careful)
+        } {
             let mut aims = aims::widest(hints, &outline.0, &hull);
             // Far from any hint, the other end of the band may be the one that binds.
             let is_far = self.care == Care::Patient || aims::any_is_far(&aims, hints);
