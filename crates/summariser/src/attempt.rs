@@ -13,7 +13,7 @@ use crate::facets::Chosen;
 use crate::point::{Point, Scribe};
 use crate::sketch::Sketch;
 use crate::strain::Strain;
-use crate::thin::{LEAST_WIDTH, Thin};
+use crate::thin::{self, LEAST_WIDTH, Thin};
 use crate::{Error, Run, crescent, facets, retreat};
 
 /// The most of the day's energy that one period may need however it is scheduled.
@@ -53,6 +53,7 @@ pub struct Drafts<'a> {
     /// The most that one period may need, unless its own share is more.
     most_use: f64,
     pub strain: Strain,
+    pub precedent: Option<thin::Precedent>,
 }
 
 /// A period that is ready for the checker to bound.
@@ -129,6 +130,7 @@ impl<'a> Attempts<'a> {
             spare_use: SPARE_USE,
             most_use: MOST_STANDING_USE,
             strain: Strain::Ordinary,
+            precedent: None,
         };
         let thin = Thin::new(run, frames);
         Self { drafts, thin }
@@ -175,7 +177,11 @@ impl<'a> Attempts<'a> {
             }
         }
         let traced = &*traced;
-        outcome = crescent::mend(&mut self.drafts, scribe, traced, outcome);
+        // A slender set that needed a tolerance before would again, however it is cut.
+        if !self.drafts.precedent.is_some_and(|it| it.has_tolerance()) {
+            outcome = crescent::mend(&mut self.drafts, scribe, traced, outcome);
+        }
+        outcome = thin::widen(&mut self.drafts, scribe, traced, outcome);
         for step in 1..=MOST_SHRINKS {
             if matches!(outcome, Ok(_) | Err(Setback::Thin)) {
                 break;
@@ -188,6 +194,7 @@ impl<'a> Attempts<'a> {
         if let Ok(attempt) = outcome
             && attempt.width > LEAST_WIDTH * FREE_NUDGE_MVA
         {
+            self.drafts.precedent = None;
             return Ok(attempt);
         }
         let last = MOST_STANDING_USE.max(LAST_STANDING_USE / self.drafts.run.day.periods as f64);
@@ -257,7 +264,8 @@ impl Drafts<'_> {
             facets,
             least_use: mut least,
             reach,
-        } = facets::choose(triangulation, own_use, self.strain).ok_or_else(setback)?;
+        } = facets::choose(triangulation, own_use, self.strain, sketch.is_lens())
+            .ok_or_else(setback)?;
         // A thin set is chosen by its size, so only what the limits on the exchange leave of it counts.
         let (cut, mut left) = (self.run.checker.cut(&proven, &facets), reach.clone());
         if cut.len() > facets.len() {

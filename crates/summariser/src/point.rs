@@ -20,6 +20,8 @@ pub struct Point {
     /// In MVA, without the nudge.
     pub exchange: Complex,
     pub hint: Option<Hint>,
+    /// How far in Q to move it while rings are joined, where their own sides may cross.
+    pub aside: f64,
 }
 
 impl Point {
@@ -30,6 +32,7 @@ impl Point {
             witness: Witness { role, ends, nudge },
             exchange,
             hint: None,
+            aside: 0.0,
         }
     }
 

@@ -84,6 +84,7 @@ pub fn nudged(sketch: &Sketch, axis: Complex, mva: f64, spare_wide: bool) -> Ske
                 .filter(|it| it.witness.role.energy_use() <= level))
             .max_by(|a, b| dot(direction, a.exchange - b.exchange).total_cmp(&0.0));
             let mut point = farthest.unwrap_or(&sketch.centre).clone();
+            point.aside = 0.0;
             point.witness.nudge = [direction.re, direction.im].map(|part| (part * mva) as f32);
             point
         };

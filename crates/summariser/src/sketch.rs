@@ -50,6 +50,11 @@ impl Sketch {
         self.points.iter().any(|it| it.witness.nudge != [0.0; 2])
     }
 
+    /// Whether its points stand on two sides, in pairs.
+    pub fn is_lens(&self) -> bool {
+        self.points.iter().all(|it| it.aside != 0.0)
+    }
+
     /// The area within the outermost ring once its hollows are filled, in MVA².
     pub fn area(&self) -> f64 {
         let ring = self.rings[self.rings.len() - 1].iter();
@@ -84,8 +89,10 @@ impl Sketch {
             let corner = |&index: &usize| (place(&self.points[index]), slots[index]);
             ring.iter().map(corner).collect()
         };
-        let exchange = |point: &Point| point.exchange + point.witness.nudge_mva();
-        let is_nudged = |ring: &Vec<usize>| self.points[ring[0]].witness.nudge != [0.0; 2];
+        let exchange =
+            |point: &Point| point.exchange + point.witness.nudge_mva() + Complex::I * point.aside;
+        let is_nudged =
+            |ring: &Vec<usize>| self.points[ring[0]].witness.nudge != [0.0; 2] && !self.is_lens();
         let mut triangles = join::fan(0, &ring(&self.rings[0], &exchange));
         for (level, pair) in self.rings.windows(2).enumerate() {
             // Two thin rings' exchanges say nothing of which side is which, but their nudges do.

@@ -32,8 +32,29 @@ const WORTH_TOLERATING: f64 = 20.0;
 const ENOUGH_LENGTH: f64 = 0.9;
 /// Later hubs need more energy, so the first that leaves this share of the last one's room will do.
 const MOST_OF_THE_ROOM: f64 = 0.6;
+/// The shares of the largest nudge by which a lens is widened, in turn.
+const WIDENINGS: [f64; 2] = [0.4, 1.0];
+/// A precedent serves while the swing is within this factor of its own, and a set keeps this share of what it did.
+const LIKE_SWING: f64 = 1.5;
+const LIKE_LENGTH: f64 = 0.85;
 /// Keeps a nudge within its limit when it is rounded.
 const ROUNDED: f64 = 0.999;
+
+/// How a period with curves was nudged. Their proofs are slow, so the next period first tries the same.
+#[derive(Clone, Copy)]
+pub struct Precedent {
+    nudge: f64,
+    rung: i32,
+    swing: f64,
+    /// The share of its sketch's length that it kept.
+    kept: f64,
+}
+
+impl Precedent {
+    pub fn has_tolerance(&self) -> bool {
+        self.nudge > FREE_NUDGE_MVA
+    }
+}
 
 pub struct Thin<'a> {
     run: &'a Run<'a>,
@@ -103,11 +124,29 @@ impl<'a> Thin<'a> {
         let worth = |length: f64, nudge: f64| length - WORTH_TOLERATING * nudge;
         // Then only the proof's own error calls for a tolerance, and shrinking the set cures the sag as ever.
         let is_steady = ROOM_FOR_SWING * swing < FREE_NUDGE_MVA;
-        let mut best: Option<(f64, i32, Attempt)> = None;
-        loop {
+        let hub_for = |nudge: f64| {
             let is_enough =
                 |hub: &&Hub| nudge - length(hub.swing) > MOST_OF_THE_ROOM * (nudge - swing);
-            let hub = hubs.iter().find(is_enough).unwrap_or(steadiest);
+            hubs.iter().find(is_enough).unwrap_or(steadiest)
+        };
+        let span = length(retreat::span(traced));
+        let is_like = |it: &Precedent| {
+            let swings = [it.swing, swing].map(|it| it.max(FREE_NUDGE_MVA / ROOM_FOR_SWING));
+            swings[0].max(swings[1]) < LIKE_SWING * swings[0].min(swings[1]) && it.rung < LAST_RUNG
+        };
+        if let Some(last) = drafts.precedent.filter(is_like) {
+            let sketch = nudged(scribe, traced, hub_for(last.nudge), last.nudge, last.rung);
+            if let Ok(mut attempt) = drafts.attempt(scribe, &sketch, &mut |_, _| ())
+                && attempt.width > LEAST_WIDTH * (last.nudge - swing).max(0.0)
+                && attempt.length > LIKE_LENGTH * last.kept * span
+            {
+                attempt.is_nudged = true;
+                return Ok(attempt);
+            }
+        }
+        let mut best: Option<(f64, i32, f64, Attempt)> = None;
+        loop {
+            let hub = hub_for(nudge);
             let lowest = match nudge < FREE_NUDGE_MVA || nudge >= most {
                 // The traced rings may hold the exchange better than any hub, by using more energy.
                 _ if nudge <= swing => 0,
@@ -140,15 +179,22 @@ impl<'a> Thin<'a> {
                     .as_ref()
                     .is_none_or(|it| worth(attempt.length, nudge) > it.0)
             {
-                best = Some((worth(attempt.length, nudge), rung, attempt));
+                best = Some((worth(attempt.length, nudge), rung, nudge, attempt));
             }
             let next = (2.0 * nudge).max(ROOM_FOR_SWING * swing).min(most);
             // Only a swing may buy length with a tolerance: rounding alone must keep its own small.
             let is_last = nudge >= most || nudge < FREE_NUDGE_MVA || is_steady;
-            if let Some((_, rung, mut attempt)) =
+            if let Some((_, rung, nudge, mut attempt)) =
                 best.take_if(|it| is_last || it.0 >= worth(enough, next))
             {
                 (self.rung, attempt.is_nudged) = (rung, true);
+                let kept = attempt.length / span;
+                drafts.precedent = (scribe.stage.figures().has_ramps()).then_some(Precedent {
+                    nudge,
+                    rung,
+                    swing,
+                    kept,
+                });
                 return Ok(attempt);
             }
             if nudge >= most {
@@ -158,6 +204,31 @@ impl<'a> Thin<'a> {
             nudge = next;
         }
     }
+}
+
+/// Nudges the sides of a lens apart, if its own `outcome` needs too much energy to keep them from crossing.
+/// Shrinking it would not help, since its swing is everywhere about the same.
+pub fn widen(
+    drafts: &mut Drafts,
+    scribe: &mut Scribe,
+    sketch: &Sketch,
+    outcome: Result<Attempt, Setback>,
+) -> Result<Attempt, Setback> {
+    if !(sketch.is_lens() && matches!(outcome, Err(Setback::Thin | Setback::Strained))) {
+        return outcome;
+    }
+    let most = ROUNDED * drafts.run.checker.most_nudge_mva();
+    for share in WIDENINGS {
+        let mut wider = sketch.clone();
+        for point in &mut wider.points {
+            point.witness.nudge[1] = (share * most).copysign(point.aside) as f32;
+        }
+        if let Ok(mut attempt) = drafts.attempt(scribe, &wider, &mut |_, _| ()) {
+            attempt.is_nudged = true;
+            return Ok(attempt);
+        }
+    }
+    outcome
 }
 
 /// Climbs from `start` to the rung, down to `lowest`, with the best set. Area alone would favour

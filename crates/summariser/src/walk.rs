@@ -1,6 +1,7 @@
 //! A walk along some periods: trace, draft, prove, and carry the lanes forward.
 
 mod contest;
+mod lens;
 mod probing;
 mod recentre;
 mod retries;
@@ -26,6 +27,7 @@ use crate::point::Scribe;
 use crate::poles::{self, Key};
 use crate::sketch::Sketch;
 use crate::strain::Strain;
+use crate::thin::Precedent;
 use crate::{Error, Run};
 use contest::Contest;
 use probing::learn;
@@ -181,6 +183,8 @@ impl Job<'_> {
 struct Stance {
     layout: Layout,
     contest: Contest,
+    lens: Option<Box<lens::Lens>>,
+    precedent: Option<Precedent>,
     calibration: Calibration,
     usual: Option<Usual>,
     centre: Centre,
@@ -202,6 +206,8 @@ impl Stance {
         Self {
             layout: Layout::new(job.levels[0].len(), job.tolerance),
             contest: Contest::default(),
+            lens: None,
+            precedent: None,
             calibration: (job.endings.iter().flatten().next())
                 .map(|it| it.calibration.clone())
                 .unwrap_or_default(),
@@ -271,6 +277,7 @@ impl<'a> Walker<'a> {
         let (run, period) = (self.job.run, self.leg.steps[self.leg.next].0);
         (*self.attempts.spare_use(), self.attempts.drafts.strain) =
             (spare_use, self.leg.stance.strain);
+        self.attempts.drafts.precedent = self.leg.stance.precedent;
         self.across.tracer.calibrate(&self.leg.stance.calibration);
         let key = self.key()?;
         // Across a gap in the open periods, the last run's layout is the better start.
@@ -290,6 +297,7 @@ impl<'a> Walker<'a> {
             }
             outcome => outcome,
         }?;
+        self.leg.stance.precedent = self.attempts.drafts.precedent;
         let (finds_weakness, stance) = (self.finds_weakness(&attempt), &mut self.leg.stance);
         if finds_weakness {
             (stance.strain, stance.last) = (Strain::Weak, Some(period));
@@ -386,6 +394,10 @@ impl<'a> Walker<'a> {
             rings: Vec::new(),
         };
         self.leg.stance.layout.poles = sketch.poles.len();
+        // Without curves, this moves a set's area by up to 0.7% either way: see `journal/lenses.md`.
+        if scribe.stage.figures().has_ramps() {
+            self.leg.stance.layout.deepest_dent = 1.0;
+        }
         self.leg.stance.layout.tolerance =
             tolerance * if period == 0 { FIRST_TOLERANCE } else { 1.0 };
         if is_first {
@@ -417,7 +429,11 @@ impl<'a> Walker<'a> {
         if is_settled {
             fork(self.leap());
         }
-        while tries.is_another_due() && !best.is_nudged && self.leg.stance.retries > 0 {
+        while tries.is_another_due()
+            && !best.is_nudged
+            && self.leg.stance.lens.is_none()
+            && self.leg.stance.retries > 0
+        {
             self.leg.stance.retries -= 1;
             self.is_first &= tries.count() < SETTLING_TRIES;
             self.leg.stance.layout.adapt(RETRYING);
@@ -503,9 +519,11 @@ impl<'a> Walker<'a> {
             self.leg.stance.layout.adapt(RETRYING);
             self.trace(scribe, sketch)?;
         }
+        let is_lens = self.as_lens(scribe, sketch)?;
         // One that the proof pulls in would dent the ring, which only the whole plan is worth.
         let has_room = !self.is_weak() && self.leg.stance.layout.plan_pull < DENTING_PULL;
-        if (has_room || self.job.run.keeps_plan(scribe))
+        if !is_lens
+            && (has_room || self.job.run.keeps_plan(scribe))
             && let Some(plan) = self.job.run.on_plan(scribe)
         {
             sketch.include(plan);
@@ -515,7 +533,9 @@ impl<'a> Walker<'a> {
             self.job.run.day.network.base_mva,
         );
         let mut learn = |sketch: &Sketch, triangulation: &Triangulation| {
-            learn(layout, base, self.is_first, sketch, triangulation)
+            if !is_lens {
+                learn(layout, base, self.is_first, sketch, triangulation)
+            }
         };
         let attempt = self.attempts.prove(scribe, sketch, &mut learn)?;
         if self.leg.stance.count.is_multiple_of(CALIBRATION_STRIDE) || attempt.is_pulled() {

@@ -65,6 +65,7 @@ pub struct Plan {
     /// Whether the gap grows as the lane ages, and broken limits may be mended.
     pub hasty: bool,
     pub tentative: bool,
+    pub ends_may_part: bool,
     /// Whether the lane is to be solved at all.
     pub active: bool,
 }
@@ -94,6 +95,7 @@ impl Plan {
             pull: FOLLOWER_PULL,
             hasty: task.hasty,
             tentative: task.tentative,
+            ends_may_part: task.ends_may_part,
             active: true,
         }
     }
@@ -128,11 +130,16 @@ impl Plan {
             return self;
         };
         let further = self.excess * (FOLLOWER_EASE.sqrt() - 1.0);
+        let tethered = Goal::Tethered {
+            direction,
+            point: exchange,
+            stiffness: f64::from(FOLLOWER_LEAD * self.size).recip(),
+        };
         Self {
-            goal: Goal::Tethered {
-                direction,
-                point: exchange,
-                stiffness: f64::from(FOLLOWER_LEAD * self.size).recip(),
+            goal: if self.ends_may_part {
+                Goal::Support(direction)
+            } else {
+                tethered
             },
             limit_barrier: self.limit_barrier * FOLLOWER_EASE,
             gap: self.gap * FOLLOWER_EASE,

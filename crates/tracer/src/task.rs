@@ -22,6 +22,9 @@ pub struct Task<'a> {
     /// Finds one dispatch for the whole band. That takes about half the time, but where both a
     /// voltage and a current bind it reaches up to a few percent less far.
     pub one_dispatch: bool,
+    /// The end of the band that reaches further keeps the other's dispatch as nearly as its limits allow,
+    /// wherever its exchange then lies. Otherwise it seeks the same exchange.
+    pub ends_may_part: bool,
     /// Stops about 0.1% of the diameter further from the boundary, in fewer steps.
     pub rough: bool,
     /// Ends as soon as the goal has settled, and mends any broken limits by a linear estimate, which
@@ -42,6 +45,7 @@ impl Task<'_> {
             store_pull: None,
             margin: Margin::default(),
             one_dispatch: false,
+            ends_may_part: false,
             rough: false,
             hasty: false,
             tentative: false,

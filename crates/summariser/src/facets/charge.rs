@@ -8,7 +8,7 @@ use super::face::Face;
 use super::shape::Shape;
 
 /// The `energy_use` that one period can usually have, which wins back what a floor cuts off the boundary.
-const USE_AT_HAND: f64 = 0.9;
+pub const USE_AT_HAND: f64 = 0.9;
 /// Keeps the costs of a set with no width finite.
 const MOST_SCALE: f64 = 1e6;
 /// Room for a candidate's index. A triangulation of 256 corners has fewer cells than this.

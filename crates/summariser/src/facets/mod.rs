@@ -41,6 +41,8 @@ const WALL_WEIGHT: f32 = 100.0;
 const GROUND_WEIGHT: f32 = 10.0;
 /// On a strained network it always counts this much, since a floor there may cut off the plants' own output.
 const STRAINED_GROUND_WEIGHT: f32 = 3.0;
+/// In a lens it counts this much, since there is hardly any.
+const GENTLE_GROUND_WEIGHT: f32 = 100.0;
 /// The finest lattice, for a set that has hardly any inside.
 const FINEST: f64 = 1.0 / 4096.0;
 
@@ -67,6 +69,9 @@ enum Care {
     /// [`Self::Winding`] with only the walls of the boundary's convex hull. Losses bend a slender set into a crescent.
     /// Each wall of its hollow side is cheap alone, but together they leave a stump at one tip.
     Hull,
+    /// [`Self::Ground`], with floors that rise so gently that they meet their walls only at the most energy use.
+    /// Where stores widen a thin set by their losses, that goes with the square of their use, and a cell's own plane cuts off the ground.
+    Gentle,
 }
 
 pub struct Chosen {
@@ -79,7 +84,12 @@ pub struct Chosen {
 
 /// Facets that the triangulation supports. It tries harder while their least use is over `enough`.
 /// `None` if the triangulation is flat, or surrounds nothing.
-pub fn choose(triangulation: &Triangulation, enough: f64, strain: Strain) -> Option<Chosen> {
+pub fn choose(
+    triangulation: &Triangulation,
+    enough: f64,
+    strain: Strain,
+    is_lens: bool,
+) -> Option<Chosen> {
     let shape = Shape::new(triangulation)?;
     let mut best: Option<Chosen> = None;
     let choose = |care| {
@@ -95,6 +105,7 @@ pub fn choose(triangulation: &Triangulation, enough: f64, strain: Strain) -> Opt
     for care in first
         .into_iter()
         .chain([Care::Reach, Care::Ground, Care::Winding])
+        .chain(is_lens.then_some(Care::Gentle))
     {
         if let Some(own) = choose(care)
             && best.as_ref().is_none_or(|it| own.least_use < it.least_use)
@@ -123,6 +134,7 @@ fn assign(
         Care::Reach => (shape.fullness, 0.0),
         Care::Ground => (0.1 * shape.fullness, GROUND_WEIGHT),
         Care::Winding | Care::Width | Care::Hull => (FINEST, GROUND_WEIGHT),
+        Care::Gentle => (FINEST, GENTLE_GROUND_WEIGHT),
     };
     let lattice = Lattice::new(shape.radius, fineness.clamp(FINEST, 1.0));
     let mut weights = Weights {
@@ -146,7 +158,7 @@ fn assign(
             let [tail, head, _] = edge
                 .corners
                 .map(|slot| triangulation.corner(slot).exchange[0]);
-            matches!(care, Care::Reach | Care::Ground)
+            matches!(care, Care::Reach | Care::Ground | Care::Gentle)
                 || care == Care::Hull && length(tail - head) < SHORT * shape.radius
                 || dot((tail - head) * Complex::I, normal) >= 0.0
         },
@@ -166,6 +178,9 @@ fn assign(
     };
     let triangles: Vec<Cell> = triangulation.cells().filter(uses_energy).collect();
     let floors = floors(triangulation, shape, lattice, &faces, &triangles);
+    if care == Care::Gentle {
+        faces.extend(gentle_floors(triangulation, shape, lattice, &faces));
+    }
     faces.extend(floors);
     weights.wall = WALL_WEIGHT;
     let faces = charge(triangulation, shape, faces, weights, &triangles, |_, _| {
@@ -173,7 +188,7 @@ fn assign(
     })?;
 
     let faces = match care {
-        Care::Width | Care::Hull => faces,
+        Care::Width | Care::Hull | Care::Gentle => faces,
         _ => lean(triangulation, shape, lattice, faces),
     };
     let share = face::given_share(triangulation, &shape.outline, strain);
@@ -229,6 +244,28 @@ fn floors(
         ))
     };
     triangles.iter().filter_map(face).collect()
+}
+
+/// For each wall, the floor that starts at the corners that use no energy, and reaches the wall at the most energy use.
+fn gentle_floors(
+    triangulation: &Triangulation,
+    shape: &Shape,
+    lattice: Lattice,
+    walls: &[Face],
+) -> Vec<Face> {
+    let corners = shape.outline.iter().map(|&slot| triangulation.corner(slot));
+    let ground = Vec::from_iter(corners.filter(|it| it.share == 0.0));
+    let floor = |wall: &Face| {
+        let heights = ground.iter().map(|it| it.height(wall.normal, 0.0));
+        let slope = (wall.height - heights.reduce(f64::max)?) / charge::USE_AT_HAND;
+        (slope > 0.0).then(|| {
+            Face::new(
+                lattice.plane(wall.normal, slope),
+                GROUND_WORTH * shape.radius,
+            )
+        })
+    };
+    walls.iter().filter_map(floor).collect()
 }
 
 /// Merges each wall into the parallel floor that gives up least for it, if that is little.

@@ -102,6 +102,8 @@ pub struct Layout {
     /// The boundary's area over that. A dent costs in proportion to its depth over this.
     width: f64,
     pub poles: usize,
+    /// The most that a tether takes a side to sag, as a share of its length.
+    pub deepest_dent: f64,
     /// How far the proof last pulled the plan, which is a witness but no probe.
     pub plan_pull: f64,
     levels: usize,
@@ -131,6 +133,7 @@ impl Layout {
         Self {
             probes: probes.map(|(lane, it)| Probe { lane, ..it }).collect(),
             poles: 0,
+            deepest_dent: f64::INFINITY,
             plan_pull: 0.0,
             batches: Batches::default(),
             loss: Complex::ZERO,

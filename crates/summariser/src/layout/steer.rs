@@ -68,7 +68,13 @@ impl Layout {
                 let dent = |tail: &Probe, head: &Probe| match length(head.point - tail.point)
                     > DENTED_SIDE * diameter
                 {
-                    true => DENT_WEIGHT * tail.dent,
+                    // A dent may have been learnt on a side that had next to no length.
+                    true => {
+                        DENT_WEIGHT
+                            * tail
+                                .dent
+                                .min(self.deepest_dent / length(head.point - tail.point))
+                    }
                     false => 0.0,
                 };
                 let sag = dot(self.loss, probe.direction)

@@ -14,7 +14,7 @@ use crate::sketch::Sketch;
 use crate::{Error, Run, outer};
 
 /// The outermost ring keeps hardly any margin, since the proof pulls each witness only as it must.
-const TOP_MARGIN: Margin = Margin {
+pub const TOP_MARGIN: Margin = Margin {
     voltage: 5e-5,
     current: 5e-4,
 };

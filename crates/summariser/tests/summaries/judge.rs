@@ -4,7 +4,7 @@ use certificate::Certified;
 use certificate::polygon::Polygon;
 use dispatcher::{complete, dispatch};
 use flexgate_summariser::{Error, Settings, WarmStart, summarise};
-use grid::testing::newton;
+use grid::testing::newton_at_rest;
 use grid::{Complex, Day};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -152,7 +152,7 @@ pub fn replay(
     let mut energies: Vec<f64> = day.stores.iter().map(|store| store.energy).collect();
     for (period, (outputs, [p, q])) in outputs.iter().zip(exchanges).enumerate() {
         let (figures, place) = (day.period(period), format!("{}, period {period}", day.area));
-        let flow = newton(&day.network, &day.injections(&figures, outputs), voltage)
+        let flow = newton_at_rest(day, &figures, &day.injections(&figures, outputs), voltage)
             .expect("there is a flow");
         assert!(
             flow.is_within_limits(&day.network),

@@ -19,6 +19,7 @@ mod interface;
 mod judge;
 mod last_resort;
 mod lattice;
+mod lenses;
 mod machines;
 mod mending;
 mod outer;
