@@ -114,7 +114,12 @@ impl Pending<'_> {
         }
         let periods: Vec<ProvenPeriod> = warm.periods.iter().flatten().cloned().collect();
         let certified = run.checker.certify(Quality::Full, &periods);
-        if run.fleet.owes && matches!(certified, Err(Rejected::Overdrawn | Rejected::Energy(_))) {
+        let lacks_energy = matches!(certified, Err(Rejected::Overdrawn | Rejected::Energy(_)));
+        // A kept period may need some use of a store that has since run out.
+        if lacks_energy && warm.forget_generous(run, &self.frames) {
+            return run.try_full(&self.settings, warm);
+        }
+        if lacks_energy && run.fleet.owes {
             return run.without_debts(warm)?.try_full(&self.settings, warm);
         }
         // Allowances that count on the poles fail where the network lets no pole refill the stores.

@@ -198,6 +198,17 @@ impl WarmStart {
         causes
     }
 
+    /// Forgets the periods that allow some store clearly more than their fresh `frames`, and says whether there were any.
+    pub(crate) fn forget_generous(&mut self, run: &Run, frames: &[Frame]) -> bool {
+        let is_generous = |old: &Frame, fresh: &Frame| {
+            (0..2).any(|side| fit(allowed(run, side, old, fresh)) < ENOUGH)
+        };
+        let periods = self.periods.iter_mut().zip(frames);
+        let forgotten =
+            periods.filter_map(|(old, fresh)| old.take_if(|it| is_generous(it.frame(), fresh)));
+        forgotten.count() > 0
+    }
+
     /// How many periods later a day starts, if the last run is of any use to it.
     fn shift(&self, day: &Day) -> Option<usize> {
         let shift = day.start.duration_since(self.start).as_secs() / PERIOD.as_secs();
@@ -208,10 +219,8 @@ impl WarmStart {
 /// Fails unless a period's old frame is about as good as the fresh one.
 fn compare(run: &Run, period: usize, old: &Frame, fresh: &Frame) -> Result<(), Cause> {
     let is_enough = |side: usize| {
-        let (old, fresh) = (old.allowances(side), fresh.allowances(side));
-        let stores = (old.iter().zip(fresh)).zip(run.portions[side].iter().chain(repeat(&1.0)));
-        let stores = stores.map(|((&old, &fresh), &portion)| [old, fresh, portion]);
-        if old == fresh {
+        let stores = allowed(run, side, old, fresh);
+        if old.allowances(side) == fresh.allowances(side) {
             true
         } else if period == 0 || run.fleet.patterns.is_empty() {
             offered(stores) >= ENOUGH
@@ -238,6 +247,17 @@ fn compare(run: &Run, period: usize, old: &Frame, fresh: &Frame) -> Result<(), C
 
 /// A store's old allowance, its fresh one, and the share of its headroom that the fresh one is.
 type Allowed = [f32; 3];
+
+fn allowed(
+    run: &Run,
+    side: usize,
+    old: &Frame,
+    fresh: &Frame,
+) -> impl Iterator<Item = Allowed> + Clone {
+    let stores = old.allowances(side).iter().zip(fresh.allowances(side));
+    let stores = stores.zip(run.portions[side].iter().chain(repeat(&1.0)));
+    stores.map(|((&old, &fresh), &portion)| [old, fresh, portion])
+}
 
 /// What the links must scale the old allowances by, to fit the store that has lost most headroom.
 fn fit(stores: impl Iterator<Item = Allowed>) -> f64 {

@@ -75,10 +75,18 @@ pub fn errors(accounts: &Accounts, offers: &[Offer]) -> Option<Vec<f64>> {
         &[]
     };
     let strides = vec![Strides::default(); offers.len()];
+    let steer = |most_waste: f64, is_careful: bool| {
+        let stances = steered(
+            accounts,
+            offers,
+            (&idle, &strides),
+            (most_waste, is_careful),
+        );
+        Series::new(accounts, stances)
+    };
     for &most_waste in wastes.iter().chain(&[f64::INFINITY]) {
         if accounts.layout.poles > 0 && !series.iter().any(is_done) {
-            let stances = steered(accounts, offers, (&idle, &strides), most_waste);
-            series.extend(Series::new(accounts, stances));
+            series.extend(steer(most_waste, false).or_else(|| steer(most_waste, true)));
         }
     }
     let error = |(period, offer): (usize, &Offer)| {
@@ -234,11 +242,14 @@ impl Series {
 }
 
 /// Stances that bring each class towards the middle of what the rest of the day leaves it.
+///
+/// One class may gain at the cost of a slight overdraft of another, which later periods may fail to make up.
+/// A series that `is_careful` takes no such step.
 fn steered(
     accounts: &Accounts,
     offers: &[Offer],
     (idle, strides): (&[Stance], &[Strides]),
-    most_waste: f64,
+    (most_waste, is_careful): (f64, bool),
 ) -> Vec<Stance> {
     // For each period, the most that idling takes off each balance after it.
     let mut dips = vec![Balances::default(); offers.len()];
@@ -283,6 +294,10 @@ fn steered(
             most_waste.is_infinite()
                 || wasted <= most_waste * stock.iter().map(|it| it.abs()).sum::<f64>()
         };
+        let overdraws = |from: Stance, to: Stance| {
+            let falls = combine(spare(from), spare(to), |before, now| before.min(0.0) - now);
+            falls.as_flattened().iter().any(|fall| *fall > 0.0)
+        };
         let mut stance = idle[period];
         for _ in 0..STEPS {
             let now = shortage(stance);
@@ -302,6 +317,7 @@ fn steered(
                     && is_thrifty(stride)
                     && let next = step(stance, stride)
                     && shortage(next) < best.0
+                    && !(is_careful && overdraws(stance, next))
                 {
                     best = (shortage(next), next);
                 }
