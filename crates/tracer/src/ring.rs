@@ -56,8 +56,9 @@ struct SeedPath {
     exchange: Complex32,
 }
 
-/// The numbers of devices, sections and current limits. A solution is of no use to a model with others.
-type Shape = [usize; 3];
+/// The numbers of devices, sections and current limits, and a hash of the buses' order, which the next
+/// day's loads may change. A solution is of no use to a model with others.
+type Shape = [usize; 4];
 
 /// The lanes' solutions at one end of the band.
 #[derive(Clone, Default)]
@@ -122,6 +123,7 @@ impl Ring {
             model.devices.len(),
             model.sections.len(),
             model.current_limits(),
+            order_of(&model.buses),
         ];
         self.leader.reshape(shape);
         self.follower.reshape(shape);
@@ -151,6 +153,14 @@ impl Ring {
         lengthen(&mut self.leader.positions, slots);
         lengthen(&mut self.follower.positions, slots);
     }
+}
+
+fn order_of(buses: &[usize]) -> usize {
+    let terms = buses
+        .iter()
+        .zip(1_usize..)
+        .map(|(bus, place)| (bus ^ place << 16).wrapping_mul(bus + place));
+    terms.fold(0, usize::wrapping_add)
 }
 
 fn lengthen<T: Clone + Default>(list: &mut Vec<T>, least: usize) {
@@ -214,4 +224,18 @@ impl Path {
         }
         self.multipliers.set_lane(lane, &seed.multipliers);
     }
+}
+
+#[test]
+fn lanes_start_cold_on_a_model_of_the_same_size_in_another_order() {
+    let area = grid::Area::parse(&synthetic::area(901, 30)).unwrap();
+    let day = area.day(&grid::Conditions::new(area.forecast.start, 1));
+    let (mut model, mut ring) = (Model::new(&day.unwrap()), Ring::default());
+    ring.fit(&model);
+    ring.leader.warm = [true; LANES];
+    ring.fit(&model);
+    assert_eq!(ring.leader.warm, [true; LANES]);
+    model.buses.swap(1, 2);
+    ring.fit(&model);
+    assert_eq!(ring.leader.warm, [false; LANES]);
 }
