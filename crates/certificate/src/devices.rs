@@ -161,6 +161,16 @@ fn keep_circle(output: &mut Complex, most_squared: f64) {
     output.im = output.im.clamp(-room_for_q, room_for_q);
 }
 
+/// Puts each plant of a blend back on its Q(P) curve. Only a compared day's blends can leave that.
+pub fn follow_curves(day: &Day, figures: &Period, outputs: &mut [Complex]) {
+    let devices = day.devices.iter().zip(&figures.p_max).zip(outputs);
+    for ((device, &most), output) in devices.take_while(|_| day.is_compared()) {
+        if let Some(curve) = device.curve_during(most) {
+            output.im = curve.at(output.re);
+        }
+    }
+}
+
 /// The first period's outputs, held to the devices' limits.
 pub fn lawful(day: &Day, mut outputs: Vec<Complex>) -> Vec<Complex> {
     for store in &day.stores {

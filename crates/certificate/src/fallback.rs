@@ -7,7 +7,7 @@ use crate::failure::ROUNDING;
 use crate::peaks::highest_peak;
 use crate::physics::{Budget, Model, Prover, Unproven};
 use crate::polygon::dot;
-use crate::{ALLOWED_MISS, Failure, LANES};
+use crate::{ALLOWED_MISS, Failure, LANES, follow_curves};
 
 /// The steps in which the line between a dispatch's ends is judged.
 const STEPS: u8 = 8;
@@ -26,7 +26,8 @@ type Flow = (Complex, Vec<Complex>);
 pub struct Dispatch {
     /// At the middle of the band.
     pub middle: Vec<Complex>,
-    /// At its low and high end, if they differ. Between them, outputs lie on a straight line.
+    /// At its low and high end, if they differ. Between them, outputs lie on a straight line, but for a Q that
+    /// follows its curve.
     pub ends: Option<[Vec<Complex>; 2]>,
 }
 
@@ -94,7 +95,7 @@ impl<'a> Judge<'a> {
         let may_err =
             (errors.chain(&figures.shortfall).chain(&figures.surplus)).any(|it| *it > 0.0);
         // Equipment that responds can take a limit furthest between any states that are sampled.
-        let needs_proof = may_err || day.responds() || day.network.has_play();
+        let needs_proof = may_err || day.responds() || day.is_compared() || day.network.has_play();
         Self {
             day,
             period,
@@ -140,7 +141,7 @@ impl<'a> Judge<'a> {
         for outputs in dispatch.ends.iter().flatten().chain([&dispatch.middle]) {
             self.check_devices(outputs)?;
         }
-        if let Some([low, high]) = &dispatch.ends {
+        if let Some([low, high]) = dispatch.ends.as_ref().filter(|_| !day.is_compared()) {
             for (device, (low, high)) in day.devices.iter().zip(low.iter().zip(high)) {
                 if let Some(curve) = &device.curve {
                     check_curve(device, curve.bend(low.re, high.re))?;
@@ -201,8 +202,12 @@ impl<'a> Judge<'a> {
     fn on_the_way(&self, [low, high]: &[Vec<Complex>; 2]) -> Result<Vec<Vec<Complex>>, Failure> {
         let day = self.day;
         let at = |shares: Vec<f64>| -> Result<Vec<Flow>, Failure> {
-            let between =
-                |share| Vec::from_iter(low.iter().zip(high).map(|(a, b)| a + (b - a) * share));
+            let between = |share| {
+                let mut own =
+                    Vec::from_iter(low.iter().zip(high).map(|(a, b)| a + (b - a) * share));
+                follow_curves(day, &self.figures, &mut own);
+                own
+            };
             let outputs = Vec::from_iter(shares.iter().copied().map(between));
             let voltages = (shares.iter()).map(|it| day.band[0] + (day.band[1] - day.band[0]) * it);
             let cases = Vec::from_iter(outputs.iter().map(Vec::as_slice).zip(voltages));
@@ -287,7 +292,9 @@ impl<'a> Judge<'a> {
     /// The proof is loose by how far a curve bends within the band, so it may hold for each half instead.
     fn prove_in_parts(&self, dispatch: &Dispatch, halvings: u8) -> Result<[[f64; 2]; 2], Unproven> {
         let (whole, [low, high]) = (self.prove(dispatch), self.day.band);
-        if whole.is_ok() || halvings == 0 || low == high || !self.figures.has_ramps() {
+        // A proof by comparison networks slices the band by itself.
+        let may_help = self.figures.has_ramps() && !self.day.is_compared();
+        if whole.is_ok() || halvings == 0 || low == high || !may_help {
             return whole;
         }
         let ends = [0, 1].map(|end| dispatch.at_end(end).to_vec());
@@ -335,6 +342,9 @@ impl<'a> Judge<'a> {
         let model = model.as_ref().map_err(Clone::clone)?;
         let mut prover = Prover::new(model);
         let quick = prover.prove(&figures, &mut outputs, &[[0]], &[]);
+        if model.compares(&figures).is_some() {
+            return quick.map(|proof| proof.drifts);
+        }
         let thorough = |_| prover.confirm(&figures, &mut outputs, (&[[0]], &[]), &[]);
         let found = quick.or_else(thorough).or_else(|refusal| {
             let (Some(budget), Unproven::Centre { .. }) = (&self.budget, &refusal) else {

@@ -1,12 +1,13 @@
 //! Proves a region, and judges device outputs.
 //!
 //! The proof has three parts. [`physics`] proves that blends of witnesses keep the network's
-//! limits. The [`Triangulation`] proves that those blends reach every point within the facets. The energy
+//! limits, by comparison networks where plants on a radial network follow curves. The [`Triangulation`] proves that those blends reach every point within the facets. The energy
 //! links prove that no series empties or overfills a store. Only the [`Checker`], which runs all
 //! three, can make a [`Certified`] summary, so a bug elsewhere can cost coverage but never safety.
 //! [`check`] makes one of a stored summary, and leaves the last word to the `verifier` crate.
 
 mod checker;
+mod comparison;
 mod decoder;
 mod devices;
 mod energy;
@@ -35,7 +36,7 @@ pub use checker::{
     Receipt, Stage, least_use,
 };
 pub use decoder::Decoder;
-pub use devices::{Devices, Spent, lawful};
+pub use devices::{Devices, Spent, follow_curves, lawful};
 pub use energy::{
     Accounts, Classes, Headroom, MOST_CLASSES, MOST_POLES, POLES, PerClass, PerPole, USE, covers,
 };

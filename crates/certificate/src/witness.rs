@@ -94,6 +94,7 @@ pub struct Ranges {
     q_max: Arc<[f32]>,
     s_squared: Arc<[f32]>,
     slants: Arc<[Slant]>,
+    knees: Arc<[Knee]>,
 }
 
 /// The straight part of a curve, on which a device's Q follows from its P.
@@ -103,6 +104,15 @@ struct Slant {
     /// Its upper end.
     top: Complex,
     slope: f64,
+}
+
+/// A point within a device's range at which its curve leaves its [`Slant`].
+#[derive(Clone, Copy, Debug)]
+struct Knee {
+    device: usize,
+    at: f64,
+    /// The slope above it, less that below.
+    turn: f64,
 }
 
 /// A device's range of active power, less the part at which its circle leaves it no lawful Q.
@@ -121,13 +131,20 @@ impl Ranges {
     /// The devices' own limits, before a role narrows the stores'.
     pub(crate) fn own(day: &Day, period: &Period) -> Self {
         let mut lists = [(); 5].map(|()| vec![0.0; day.devices.len()]);
-        let mut slants = Vec::new();
+        let (mut slants, mut knees) = (Vec::new(), Vec::new());
         for (device, (own, &most)) in day.devices.iter().map(ahead).zip(&period.p_max).enumerate() {
             let [mut low, high] = power_range(day, period, device);
             if let Some(curve) = own.curve_during(most) {
                 low = own.least_offered(period.p_min[device], most);
                 let (top, slope) = (Complex::new(most, curve.at(most)), curve.slope_below(most));
                 slants.push(Slant { device, top, slope });
+                let mut above = slope;
+                let inside = |&at: &f64| low < at && (at as f32) < most as f32;
+                for at in curve.knees().rev().filter(inside) {
+                    let below = curve.slope_below(at);
+                    let turn = std::mem::replace(&mut above, below) - below;
+                    knees.push(Knee { device, at, turn });
+                }
             }
             let [q_min, q_max] = own.q_range(most);
             let limits = [low, high, q_min, q_max, (own.s_max * CIRCLE_SHARE).powi(2)];
@@ -143,6 +160,7 @@ impl Ranges {
             q_max: q_max.into(),
             s_squared: s_squared.into(),
             slants: slants.into(),
+            knees: knees.into(),
         }
     }
 
@@ -175,6 +193,10 @@ impl Ranges {
         for &Slant { device, top, slope } in &*self.slants {
             let output = &mut outputs[device];
             output.im = (top.im + slope * (f64::from(output.re) - top.re)) as f32;
+        }
+        for &Knee { device, at, turn } in &*self.knees {
+            let output = &mut outputs[device];
+            output.im += (turn * (at - f64::from(output.re)).max(0.0)) as f32;
         }
     }
 

@@ -212,6 +212,7 @@ impl Stand {
 /// Blends at one stand and one set of pole weights, decoding each witness when first needed.
 pub struct Blender<'a> {
     pub triangulation: &'a Triangulation,
+    day: &'a Day,
     opened: &'a Opened<'a>,
     decoder: Decoder<'a>,
     /// Each witness's outputs at this voltage.
@@ -228,6 +229,7 @@ impl<'a> Blender<'a> {
         let figures = opened.narrowed.as_ref().unwrap_or(&opened.figures);
         Self {
             triangulation: &opened.triangulation,
+            day,
             opened,
             decoder: Decoder::new(day, figures, &opened.frame),
             decoded: vec![None; opened.triangulation.corners.len()],
@@ -316,6 +318,12 @@ impl<'a> Blender<'a> {
                 }
             });
         }
+        self.follow_curves(&mut outputs);
         outputs
+    }
+
+    /// Puts the plants of any blend back on their Q(P) curves.
+    pub fn follow_curves(&self, outputs: &mut [Complex]) {
+        certificate::follow_curves(self.day, &self.opened.figures, outputs);
     }
 }

@@ -34,7 +34,7 @@ pub struct Lane<'a> {
     pub figures: &'a Period,
     blender: Blender<'a>,
     surface: Surface,
-    /// What that was made from, unless split busbars stand apart. The proof doesn't bound its error then.
+    /// What that was made from, unless split busbars stand apart or it has no edges. The proof doesn't bound its error then.
     proof: Option<(&'a Triangulation, PerPole)>,
     /// The spot that was last aimed at, and how far its exchange was from the model's.
     surprise: (Spot, f64),
@@ -114,8 +114,9 @@ impl<'a> Lane<'a> {
             figures: &opened.figures,
             blender: Blender::new(day, opened, stand.devices.clone(), poles),
             surface: Surface::new(&opened.triangulation, stand.mean, poles),
-            proof: (stand.devices.iter().all(|&it| it == stand.mean as f32))
-                .then_some((&opened.triangulation, poles)),
+            proof: (stand.devices.iter().all(|&it| it == stand.mean as f32)
+                && opened.triangulation.has_edges())
+            .then_some((&opened.triangulation, poles)),
             surprise: Default::default(),
             target: Complex::new(setpoint[0], setpoint[1]),
             energy_use: setpoint.get(USE).copied().unwrap_or(0.0),

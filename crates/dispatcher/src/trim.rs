@@ -160,7 +160,7 @@ impl<'a> Trim<'a> {
             let Some(made) = made.filter(|_| miss > FINE_MISS) else {
                 break;
             };
-            let shifts = self.shifts(&outputs, made, flows, &may_move);
+            let shifts = self.shifts((&outputs, made), blender, flows, &may_move);
             let Some(step) = self.step(&shifts, target - made) else {
                 break;
             };
@@ -189,6 +189,7 @@ impl<'a> Trim<'a> {
                 }
             }
         }
+        blender.follow_curves(&mut outputs);
         outputs
     }
 
@@ -209,8 +210,8 @@ impl<'a> Trim<'a> {
 
     fn shifts(
         &self,
-        outputs: &[Complex],
-        made: Complex,
+        (outputs, made): (&[Complex], Complex),
+        blender: &Blender,
         flows: &mut Flows,
         may_move: impl Fn(Option<usize>) -> bool,
     ) -> Vec<Shift> {
@@ -227,6 +228,7 @@ impl<'a> Trim<'a> {
                 for &it in &group.devices {
                     probe[it] += (self.corners[corner][it] - outputs[it]) * PROBE;
                 }
+                blender.follow_curves(&mut probe);
                 probe
             };
             let probes = Vec::from_iter(open.iter().map(probe));

@@ -3,9 +3,6 @@
 use crate::response::Responder;
 use crate::{Branch, Flexible, Network};
 
-/// Off until the provers take a plant's Q from its curve.
-const CROSSES_KNEES: bool = false;
-
 /// Whether an area is. If so, its plants may be offered across the knees of their Q(P) curves.
 pub(crate) fn choose(
     network: &Network,
@@ -16,9 +13,9 @@ pub(crate) fn choose(
         (it.rule.q_of_u.as_ref()).is_some_and(|curve| curve.ramps(it.voltages).next().is_some())
     };
     let is_compared = is_possible(network, responders)
-        && (responders.iter().any(has_ramp) || CROSSES_KNEES && devices.iter().any(has_knee));
+        && (responders.iter().any(has_ramp) || devices.iter().any(has_knee));
     for device in devices.iter_mut().filter(|it| it.curve.is_some()) {
-        device.crosses_knees = is_compared && CROSSES_KNEES;
+        device.crosses_knees = is_compared;
     }
     is_compared
 }

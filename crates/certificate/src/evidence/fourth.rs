@@ -31,6 +31,7 @@ pub fn page<'a, B: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(Page<B>, &'a [u8
         to_poles: to_poles.collect(),
         corners: corners.into_iter().map(|it| it.0).collect(),
         swings: Vec::new(),
+        compared: None,
         triangles,
         sides,
         poles,

@@ -8,6 +8,7 @@ use serde_bytes::{ByteBuf, Bytes};
 
 use super::file::compressed;
 use super::fourth;
+use crate::comparison::Plan;
 use crate::outer::{Hint, StoredHint};
 use crate::packed::{Index, Packed};
 use crate::spool::Blob;
@@ -16,7 +17,9 @@ use crate::{Frame, Patterns, Spool, Triangulation};
 
 /// How a page of version 7 starts. Earlier ones start with a length, which is never written like this.
 const MARK: [u8; 2] = [0x81, 0];
-/// The same as it was first written, with nothing compressed but its witnesses.
+/// One that was proved by comparison networks, and has its [`Plan`] after its other tables.
+const COMPARED_MARK: [u8; 2] = [0x82, 0];
+/// A page of version 7 as it was first written, with nothing compressed but its witnesses.
 const PLAIN_MARK: [u8; 2] = [0x80, 0];
 /// No page's [`Tables`] take more.
 const MOST_TABLE_BYTES: u64 = 1 << 28;
@@ -47,14 +50,18 @@ impl<'a, B: Deserialize<'a>> Page<B> {
     ) -> Option<Self> {
         let (mut page, rest) = match (patterns, bytes.split_first_chunk()) {
             (None, _) => fourth::page(bytes)?,
-            (Some(patterns), Some((&MARK, bytes))) => {
+            (Some(patterns), Some((mark @ (&MARK | &COMPARED_MARK), bytes))) => {
                 let ((witnesses, tables), rest): ((_, &Bytes), _) =
                     postcard::take_from_bytes(bytes).ok()?;
-                return Self::seventh(
-                    (witnesses, expanded(tables)?),
-                    patterns,
-                    with_hints.then_some(rest),
-                );
+                let bytes = expanded(tables)?;
+                let (tables, plan) = postcard::take_from_bytes(&bytes).ok()?;
+                let mut page =
+                    Self::seventh((witnesses, tables), patterns, with_hints.then_some(rest))?;
+                if *mark == COMPARED_MARK {
+                    let plan: Plan = postcard::from_bytes(plan).ok()?;
+                    page.triangulation.compared = Some(plan.into());
+                }
+                return Some(page);
             }
             (Some(patterns), Some((&PLAIN_MARK, bytes))) => {
                 let ((lists, witnesses, index, triangulation), rest) =
@@ -125,22 +132,25 @@ impl Page {
         );
         let triangulation = StoredTriangulation::new(&self.triangulation);
         let mut room = Vec::with_capacity(2 * self.witnesses.size() + (1 << 14));
-        room.extend(MARK);
-        let tables = compressed(&(lists, &self.witnesses.index, triangulation));
+        let tables = (lists, &self.witnesses.index, triangulation);
+        let (mark, tables) = match &self.triangulation.compared {
+            Some(compared) => (COMPARED_MARK, compressed(&(tables, &compared.plan))),
+            None => (MARK, compressed(&tables)),
+        };
+        room.extend(mark);
         let stored = (&self.witnesses, tables, hints);
         spool.put(postcard::to_extend(&stored, room).expect("a vector accepts any bytes"))
     }
 }
 
-fn expanded(bytes: &[u8]) -> Option<Tables> {
+fn expanded(bytes: &[u8]) -> Option<Vec<u8>> {
     thread_local! {
         /// To make one asks the processor what it can do, which a virtual machine traps.
         static EXPANDER: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
     }
     let size = zstd::zstd_safe::get_frame_content_size(bytes).ok()??;
     let size = size.min(MOST_TABLE_BYTES) as usize;
-    let bytes = EXPANDER.with_borrow_mut(|it| it.decompress(bytes, size).ok())?;
-    postcard::from_bytes(&bytes).ok()
+    EXPANDER.with_borrow_mut(|it| it.decompress(bytes, size).ok())
 }
 
 /// A list of numbers, with a byte for each. That names one seen lately, or says that a new one follows.

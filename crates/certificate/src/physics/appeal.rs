@@ -82,6 +82,7 @@ impl Prover<'_> {
     ) -> Option<Proof> {
         let (model, day) = (self.model, self.model.day);
         let Appeals { verifier, budget } = model.appeal.as_deref()?;
+        model.compares(period.1).is_none().then_some(())?;
         (!budget.is_spent() && !matches!(verifier.get(), Some(None))).then_some(())?;
         let skeleton = &Skeleton::new(faces, poles);
         let buses = day.network.buses.len();

@@ -19,4 +19,6 @@ pub enum Unproven {
     Centre { limit: Limit, name: String },
     #[error("witness {0} is not pulled far enough towards the centre")]
     Unpulled(usize),
+    #[error("only the verifier confirms the pulls of a proof by comparison networks")]
+    Compared,
 }

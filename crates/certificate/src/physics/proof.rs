@@ -6,6 +6,7 @@ use super::lanes::Ends;
 use super::model::Model;
 use super::model::disc::abs;
 use super::skeleton::{CENTRE, Skeleton};
+use crate::comparison::Patch;
 
 /// The flow at the interface, per unit. All but `arriving` are discs, as a centre and a radius.
 pub struct Exchanges {
@@ -51,6 +52,8 @@ pub struct Proof {
     /// All of this has each regulator in the middle of its band. Anywhere else in it, the limits hold too
     /// and the exchange is within this much. The drifts include that.
     pub play_mva: f64,
+    /// If it is by comparison networks. It then says nothing of the exchange between its witnesses, and its edges are blank.
+    pub(crate) sectors: Option<Vec<Patch>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,8 +86,36 @@ impl Proof {
 
     /// Two different witnesses of one cell, in either order. Panics for another pair.
     pub fn edge(&self, one: usize, other: usize) -> EdgeProof {
+        if self.sectors.is_some() {
+            return EdgeProof::default();
+        }
         let pair = self.place(one) * self.vertices.len() + self.place(other);
         self.edges[self.pairs[pair] as usize]
+    }
+
+    /// Each vertex comes with its slot, in order.
+    pub(crate) fn by_comparison(
+        vertices: Vec<(usize, VertexProof)>,
+        sectors: Vec<Patch>,
+        drifts: [[f64; 2]; 2],
+        play_mva: f64,
+    ) -> Self {
+        let mut places = vec![None; vertices.last().map_or(0, |it| it.0 + 1)];
+        for (place, &(slot, _)) in vertices.iter().enumerate() {
+            places[slot] = Some(place);
+        }
+        let [p, q] = drifts.map(|[down, up]| down.max(up));
+        Self {
+            places,
+            swings: vec![Vec::new(); vertices.len()],
+            vertices: vertices.into_iter().map(|it| it.1).collect(),
+            pairs: Vec::new(),
+            edges: Vec::new(),
+            drift_mva: abs(Complex::new(p, q)),
+            drifts,
+            play_mva,
+            sectors: Some(sectors),
+        }
     }
 
     /// Records that its witnesses had each slot's `earlier` pull already.
@@ -179,6 +210,7 @@ impl Proof {
             vertices: vertices.collect(),
             swings: swings.collect(),
             edges: edges.collect(),
+            sectors: None,
             play_mva: base * f64::from(found.play),
             drift_mva: base * (abs(found.doubt.0) + found.doubt.1),
             // The exchange is the conjugate of the flow's negative.

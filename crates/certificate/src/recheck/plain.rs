@@ -6,11 +6,12 @@ use std::sync::Mutex;
 use grid::{Complex, widen};
 use num_complex::Complex32;
 use rayon::prelude::*;
-use verifier::{Budget, Cause, Cells, Claim, Refused, Verifier};
+use verifier::{Budget, Cause, Cells, Claim, Comparison, Refused, Verifier};
 
-use super::record::{CHANGED, Record, Sheet, TOO_TOLERANT};
+use super::record::{CHANGED, DAMAGED, Record, Sheet, TOO_TOLERANT};
+use crate::comparison::Plan;
 use crate::physics::{CENTRE, Unproven};
-use crate::{Decoder, Flows, LANES, Rejected};
+use crate::{Decoder, Flows, LANES, Rejected, follow_curves};
 
 /// How far a power flow may be from its exact solution, in MVA.
 const FLOW_ERROR_MVA: f64 = 1e-5;
@@ -42,7 +43,15 @@ pub fn confirm(
     let verifier = Verifier::new(&claim)?.within(budget);
     let loose = Mutex::new(BTreeSet::new());
     each(periods, |period| {
-        let play = verifier.period(period, &cells(record, period, &record.sheet(period)?))?;
+        let sheet = record.sheet(period)?;
+        let cells = cells(record, period, &sheet);
+        let play = match &sheet.triangulation.compared {
+            Some(compared) => {
+                let comparison = comparison(record, period, &sheet, &compared.plan);
+                verifier.compared_period(period, &cells, &comparison.ok_or(DAMAGED)?)?
+            }
+            None => verifier.period(period, &cells)?,
+        };
         let claimed = record.summary.periods[period].tolerance_mva;
         if claimed.is_some_and(|it| it > most_chosen + LOOSEST_PLAY * play) {
             loose.lock().expect("no holder panics").insert(period);
@@ -98,8 +107,13 @@ fn cells(record: &Record, period: usize, sheet: &Sheet) -> Cells {
     let witness = |(slot, corner): (usize, &crate::Corner)| {
         let (own, pull) = (decode(slot), corner.pull);
         let pulled = |(&own, &central)| widen(own) * (1.0 - pull) + widen(central) * pull;
+        let outputs = [0, 1].map(|end| {
+            let mut outputs = Vec::from_iter(own[end].iter().zip(&centre[end]).map(pulled));
+            follow_curves(&record.day, figures, &mut outputs);
+            outputs
+        });
         verifier::Witness {
-            outputs: [0, 1].map(|end| own[end].iter().zip(&centre[end]).map(pulled).collect()),
+            outputs,
             energy_use: corner.share,
             nudge_mva: draft.witnesses[slot].nudge_mva(),
         }
@@ -119,6 +133,19 @@ fn cells(record: &Record, period: usize, sheet: &Sheet) -> Cells {
             .collect(),
         poles: draft.poles.iter().map(|&it| it.into()).collect(),
     }
+}
+
+/// `None` if the plan doesn't fit its witnesses.
+fn comparison(record: &Record, period: usize, sheet: &Sheet, plan: &Plan) -> Option<Comparison> {
+    let Sheet { figures, draft, .. } = sheet;
+    let mut decoder = Decoder::new(&record.day, figures, &record.frames[period]);
+    let mut outputs = |slot: usize, end: usize, outputs: &mut [Complex32]| {
+        decoder.decode_into(&draft.witnesses[slot], end, outputs);
+    };
+    plan.claim(
+        (&record.day, figures),
+        (draft.witnesses.len(), &mut outputs),
+    )
 }
 
 /// Whether each witness makes the exchange of its stored corner. Dispatch steers by those.

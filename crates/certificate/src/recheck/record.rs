@@ -16,7 +16,7 @@ use crate::{
 
 /// Processors round the plan's power flow differently, by less than this.
 const SLACK_MVA: f64 = 1e-4;
-const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
+pub(super) const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
 pub(super) const TOO_TOLERANT: &str = "its tolerance is too large";
 pub(super) const CHANGED: &str = "its witnesses no longer have the power flows on record, so the area's files or the evidence have changed";
 

@@ -4,7 +4,9 @@
 //! with the poles, at weights y, and leaves it 1 - sum y. The physics has proved that every
 //! such blend keeps the network's limits, and that with weights m its exchange is within
 //! `sum m_k error_k + sum m_j m_k error_jk` of `sum m_k exchange_k + sum m_j m_k bend_jk`.
+//! A proof by comparison networks bounds it by `boxes` instead.
 
+mod boxes;
 mod facet;
 mod poles;
 mod stored;
@@ -15,6 +17,7 @@ use grid::lanes::dispatch;
 use serde::{Deserialize, Serialize};
 
 use crate::polygon::dot;
+pub(crate) use boxes::{Boxes, Compared, Enclosed, Reach};
 pub use facet::Facet;
 pub use poles::PoleView;
 pub(crate) use stored::StoredTriangulation;
@@ -113,6 +116,9 @@ pub struct Triangulation {
     /// fresh proof has them.
     #[serde(skip)]
     pub(crate) swings: Vec<Vec<Complex>>,
+    /// If it was proved by comparison networks. Its corners and edges then only steer.
+    #[serde(skip)]
+    pub(crate) compared: Option<Compared>,
 }
 
 impl Triangulation {
@@ -201,11 +207,29 @@ impl Triangulation {
             swings,
             ..self.clone()
         };
-        unrounded == *stored || StoredTriangulation::new(self).read() == *stored
+        let rounded = || Self {
+            compared: self.compared.clone(),
+            ..StoredTriangulation::new(self).read()
+        };
+        unrounded == *stored || rounded() == *stored
+    }
+
+    /// Whether its edges bound the exchange of its blends. Otherwise they are blank.
+    pub fn has_edges(&self) -> bool {
+        self.compared.is_none()
+    }
+
+    /// What bounds its exchange in place of its edges. A plane with no normal needs no bound.
+    fn boxes_along(&self, normal: Complex) -> Option<&Boxes> {
+        let compared = self.compared.as_ref().filter(|_| normal != Complex::ZERO)?;
+        Some(&compared.boxes)
     }
 
     /// The least height over a cell, with no pole in play.
     pub fn height(&self, cell: &Cell, normal: Complex, slope: f64) -> f64 {
+        if let Some(boxes) = self.boxes_along(normal) {
+            return boxes.height(cell, normal, slope);
+        }
         least_on_triangle(
             cell.corners.map(|k| self.corner_height(k, normal, slope)),
             cell.sides.map(|side| side.sag(normal, normal.l1_norm())),

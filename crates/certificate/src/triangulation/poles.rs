@@ -75,6 +75,9 @@ impl PoleView<'_> {
     /// Each pole's height when it is joined to a cell. Over their blends, the height is at least the
     /// blend of these and the cell's own less `spare`. It is infinite past the last pole.
     pub fn heights(&self, cell: &Cell, spare: f64) -> PerPole {
+        if let Some(boxes) = self.triangulation.boxes_along(self.normal) {
+            return boxes.poles(cell, self.normal);
+        }
         let mut sags = PerPole::default();
         for corner in cell.corners {
             for (most, edge) in sags.iter_mut().zip(self.triangulation.to_poles(corner)) {
@@ -135,6 +138,7 @@ mod tests {
                 triangles: Vec::new(),
                 sides: Vec::new(),
                 swings: Vec::new(),
+                compared: None,
                 poles: (1..count as u8).collect(),
                 to_poles: (0..count).flat_map(|j| (1..count).map(move |k| edge(j, k))).collect(),
             };

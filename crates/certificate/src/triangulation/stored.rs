@@ -34,6 +34,7 @@ impl StoredTriangulation {
             poles: self.poles,
             to_poles: edges(&self.to_poles),
             swings: Vec::new(),
+            compared: None,
         }
     }
 }

@@ -42,7 +42,7 @@ impl Triangulation {
             && (self.poles.is_empty()
                 || poles_clear(view(), spare)
                 || poles_clear(&self.pole_view(facet.normal, false), 0.0)
-                || (is_thorough && self.clears_exactly(cell, facet, is_wall)))
+                || (is_thorough && self.has_edges() && self.clears_exactly(cell, facet, is_wall)))
     }
 
     /// The same by the verifier's test, which is slower but chooses no places for the poles. So tighter
@@ -75,7 +75,14 @@ impl Triangulation {
         test @ (is_wall, _): (bool, bool),
     ) -> impl Fn(&Cell) -> Option<Facet> {
         let tests = facets.iter().map(|it| it.slope_and_least(is_wall));
-        let (slopes, leasts): (Vec<f64>, Vec<f64>) = tests.unzip();
+        let (slopes, mut leasts): (Vec<f64>, Vec<f64>) = tests.unzip();
+        if !self.has_edges() {
+            // A corner's boxes may be tighter than its own error.
+            let error = self.corners.iter().map(|it| it.error).fold(0.0, f64::max);
+            for (least, facet) in leasts.iter_mut().zip(facets) {
+                *least -= 2.0 * error * facet.normal.l1_norm();
+            }
+        }
         let planes = facets.iter().map(|facet| facet.normal).zip(slopes);
         let heights = self.corner_heights(&planes.collect());
         let views = vec![OnceCell::new(); facets.len()];
@@ -172,6 +179,7 @@ mod tests {
             sides: vec![[Edge::default(); 3]; 4],
             poles: vec![5, 6],
             swings: Vec::new(),
+            compared: None,
             to_poles: vec![Edge::new(Complex::ZERO, 0.05); 14],
         }
     }
@@ -210,6 +218,7 @@ mod tests {
             sides: vec![[edge(1, 2), edge(2, 0), edge(0, 1)]],
             poles: vec![3, 4, 5],
             swings: Vec::new(),
+            compared: None,
             to_poles: (0..18).map(|at| edge(at / 3, 3 + at % 3)).collect(),
         }
     }

@@ -122,6 +122,7 @@ mod tests {
                 q_max: scatter(9, count).iter().map(|it| it.max(0.0)).collect(),
                 s_squared: vec![0.8; count].into(),
                 slants: [].into(),
+                knees: [].into(),
             };
             let roles = [0, 1, 2].map(ranges);
             let ranges = Vec::from_iter((0..lanes).map(|lane| &roles[lane % 3]));

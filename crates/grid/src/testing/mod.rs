@@ -1,12 +1,14 @@
 //! Support for tests: damaged inputs, small random areas, and a power flow
 //! that shares no code with the real one.
 
+mod curved;
 mod mutate;
 mod newton;
 mod random;
 mod regulated;
 mod responding;
 
+pub use curved::{curved_area, curved_busbars, curved_regulators};
 pub use mutate::mutations;
 pub use newton::{Solution, newton};
 pub use random::{random_area, random_day};

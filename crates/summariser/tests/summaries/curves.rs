@@ -1,5 +1,7 @@
 //! Plants that set their own reactive power, judged by curves that are worked out here.
 
+use std::convert::identity;
+
 use certificate::{Dispatch, Judge};
 use dispatcher::{complete, verify};
 use grid::testing::{newton, random_area};
@@ -104,9 +106,9 @@ fn limits_hold_while_a_cloud_moves_a_plant_along_its_curve() {
     let mvar = |mw: f64| -1.5 * (mw - 1.6).max(0.0);
     let fixed = "roofs,4,load,-2,,,,,,,,-2:0.6 -1.6:0";
     for row in [fixed, "roofs,4,solar,2,,,,,,,,1.6:0 2:-0.6"] {
-        let survives = |solar: f64| {
+        let survives = |solar: f64, shape: fn(AreaFiles) -> AreaFiles| {
             let error = format!("forecast_error = {{ load = 0, solar = {solar} }}");
-            let files = feeder::files(&["shed,3,battery,0.1,4,,5000,0.5,0.95,,"]);
+            let files = shape(feeder::files(&["shed,3,battery,0.1,4,,5000,0.5,0.95,,"]));
             let day = day_of(&with_curves(files, &[row.into()], &error), 1);
             let certified = full(&day).unwrap();
             check_both(
@@ -128,7 +130,9 @@ fn limits_hold_while_a_cloud_moves_a_plant_along_its_curve() {
                         .is_some_and(|it| it.is_within_limits(&day.network))
                 })
         };
-        assert!(!survives(0.0) && survives(0.2), "{row}");
+        let looped = feeder::with_loop;
+        assert!(!survives(0.0, looped) && survives(0.2, looped), "{row}");
+        assert!(survives(0.2, identity), "{row}");
     }
 }
 
@@ -208,10 +212,14 @@ fn no_steep_curve_is_refused_beside_a_large_battery() {
 }
 
 fn bent_at_1_mw(mw: f64) -> Day {
+    shaped_and_bent(identity, mw)
+}
+
+fn shaped_and_bent(shape: fn(AreaFiles) -> AreaFiles, mw: f64) -> Day {
     let row = format!("roofs,4,solar,{mw},,,,,,,,1:0 2:-0.6");
     let error = "forecast_error = { load = 0, solar = 0.2 }";
     day_of(
-        &with_curves(feeder::files(&[feeder::BATTERY]), &[row], error),
+        &with_curves(shape(feeder::files(&[feeder::BATTERY])), &[row], error),
         2,
     )
 }
@@ -242,7 +250,7 @@ fn a_new_forecast_may_take_a_plant_across_its_knee() {
 
 #[test]
 fn a_running_area_refuses_outputs_that_leave_a_curve_anywhere_in_the_band() {
-    let day = bent_at_1_mw(1.5);
+    let day = shaped_and_bent(feeder::with_loop, 1.5);
     let giving = |mw: f64, mvar: f64| vec![Complex::ZERO, Complex::new(mw, mvar) / 10.0];
     let keeps = |middle, ends| {
         Judge::new(&day)
@@ -258,10 +266,19 @@ fn a_running_area_refuses_outputs_that_leave_a_curve_anywhere_in_the_band() {
     let across = Some([giving(0.6, 0.0), giving(1.4, -0.24)]);
     for refusal in [
         keeps(giving(1.2, -0.1), None),
-        keeps(giving(1.0, 0.0), across),
+        keeps(giving(1.0, 0.0), across.clone()),
     ] {
         assert_eq!(refusal.unwrap_err(), "the curve of roofs");
     }
+    // On a tree, the proof has the plant follow its curve on the way.
+    let (tree, middle) = (bent_at_1_mw(1.5), giving(1.0, 0.0));
+    Judge::new(&tree)
+        .keeps(&Dispatch {
+            middle,
+            ends: across,
+        })
+        .unwrap();
+    assert!(Judge::new(&tree).keeps(&giving(1.2, -0.1).into()).is_err());
 }
 
 /// The cable takes under 3 MW of it, and its knee is at 4.
@@ -298,8 +315,17 @@ fn a_plant_is_turned_down_past_its_knee_where_the_limits_need_that() {
 
 #[test]
 fn outputs_stay_on_their_curve_when_a_forecast_sets_or_lifts_a_cap() {
+    follow_a_new_forecast(feeder::with_loop, true);
+}
+
+#[test]
+fn so_they_do_on_a_tree_which_needs_no_cap() {
+    follow_a_new_forecast(identity, false);
+}
+
+fn follow_a_new_forecast(shape: fn(AreaFiles) -> AreaFiles, has_cap: bool) {
     let day_with = |mw: f64| {
-        let files = feeder::files(&["shed,2,battery,2,1.5,2.2,20,0.5,0.93,,"]);
+        let files = shape(feeder::files(&["shed,2,battery,2,1.5,2.2,20,0.5,0.93,,"]));
         day_of(
             &with_curves(
                 files,
@@ -310,7 +336,7 @@ fn outputs_stay_on_their_curve_when_a_forecast_sets_or_lifts_a_cap() {
         )
     };
     let days = [3.0, 4.0, 8.0].map(day_with);
-    assert!(days[1].caps(0).is_empty() && !days[2].caps(0).is_empty());
+    assert!(days[1].caps(0).is_empty() && days[2].caps(0).is_empty() != has_cap);
     for [then, now] in [[0, 2], [1, 2], [2, 1], [2, 0]].map(|it| it.map(|it| &days[it])) {
         let (certified, base) = (full(then).unwrap(), now.network.base_mva);
         for seed in 0..8 {

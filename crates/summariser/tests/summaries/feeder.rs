@@ -47,6 +47,13 @@ pub fn files(devices: &[&str]) -> AreaFiles {
     }
 }
 
+/// Closes a loop that carries next to nothing, so that no comparison network proves it.
+pub fn with_loop(mut files: AreaFiles) -> AreaFiles {
+    let closed = "mpc.branch = [\n1 3 50 50 0 8 0 0 0 0 1 -360 360;";
+    files.network = NETWORK.replace("mpc.branch = [", closed).into();
+    files
+}
+
 pub fn day_of(files: &AreaFiles) -> Day {
     let area = Area::parse(files).unwrap();
     area.day(&Conditions::new(area.forecast.start, PERIODS))

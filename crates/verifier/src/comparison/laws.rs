@@ -91,11 +91,14 @@ impl Laws {
         }
     }
 
-    /// For each bus, the range of h by the lines, and its plain one.
-    pub fn curves(&self, lines: &Lines, w: &[Interval]) -> Vec<[Interval; 2]> {
+    /// For each bus, the range of h by the lines, and its plain one. The first box is the same for all points, so it needs no lines.
+    pub fn curves(&self, lines: &Lines, w: &[Interval], is_first: bool) -> Vec<[Interval; 2]> {
         let mut found = vec![[Interval::ZERO; 2]; w.len()];
         for (ramp, fall) in self.falling() {
-            let own = ramp.climbed(w[ramp.bus], lines.ramps[ramp.place]);
+            let own = match is_first {
+                true => Interval::new(0.0, 1.0),
+                false => ramp.climbed(w[ramp.bus], lines.ramps[ramp.place]),
+            };
             let plain = match ramp.ends[0] > 1.0 {
                 true => Interval::new(0.0, own.high),
                 false => Interval::new(own.low, 1.0),

@@ -140,7 +140,7 @@ impl<'a> Boxes<'a> {
                 for (place @ (slice, end), lines) in ends(sector) {
                     let given = self.doubted(point, place, lines);
                     let w = self.narrow(&given, lines, sector.rounds).w;
-                    let flows = self.flows(&given, lines, &w);
+                    let flows = self.flows(&given, lines, &w, false);
                     self.check_limits(&w, &flows)?;
                     hull.add(self, &flows, &w, self.errors(point, slice[end]));
                 }
@@ -169,11 +169,14 @@ impl<'a> Boxes<'a> {
             }
         }
         for span in &self.tree.spans {
-            let (bus, (rating, branch)) = (span.bus, span.rating);
-            let current = Interval::of(flows[bus].size()) / Interval::of(w[bus].low).sqrt();
-            if !(..=rating).contains(&current.high) {
-                let name = &network.branches[branch].name;
-                return Err(Cause::Limit(format!("the rating of {name}")));
+            let (flow, w) = (flows[span.bus], w[span.bus]);
+            for rating in &span.ratings {
+                let size = up((flow.whole + rating.offset * w).size() + flow.radius);
+                let current = Interval::of(size) / Interval::of(w.low).sqrt();
+                if !(..=rating.current).contains(&current.high) {
+                    let name = &network.branches[rating.branch].name;
+                    return Err(Cause::Limit(format!("the rating of {name}")));
+                }
             }
         }
         Ok(())

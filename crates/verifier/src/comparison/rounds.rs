@@ -43,8 +43,8 @@ impl Boxes<'_> {
             Interval::new(low.low, high.high)
         });
         let mut arriving = Vec::new();
-        for _ in 0..rounds {
-            let flows = self.flows(given, lines, &w);
+        for round in 0..rounds {
+            let flows = self.flows(given, lines, &w, round == 0);
             let u = self.down(given, |span, above| {
                 let flow = &flows[span.bus];
                 let rest = (span.z.q - span.compared) * flow.curves[0];
@@ -68,10 +68,16 @@ impl Boxes<'_> {
     }
 
     /// Step 1, by bus. Where a least W isn't positive, the losses aren't numbers.
-    pub(super) fn flows(&self, given: &Given, lines: &Lines, w: &[Interval]) -> Vec<Flow> {
+    pub(super) fn flows(
+        &self,
+        given: &Given,
+        lines: &Lines,
+        w: &[Interval],
+        is_first: bool,
+    ) -> Vec<Flow> {
         let mut powers = given.powers.clone();
         self.laws.add_following(self.tree, lines, w, &mut powers);
-        let each = powers.into_iter().zip(self.laws.curves(lines, w));
+        let each = powers.into_iter().zip(self.laws.curves(lines, w, is_first));
         let mut flows = Vec::from_iter(each.enumerate().map(|(bus, (plain, curves))| Flow {
             plain,
             curves,

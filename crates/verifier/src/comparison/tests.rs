@@ -1,9 +1,9 @@
 //! Holds the boxes against power flows, on random trees whose lines are partly chosen at random.
 
-use std::fmt::Write;
-
-use grid::testing::{RegulatedArea, Solution, newton, random_area, responding_area};
-use grid::{Area, AreaFiles, Conditions, PowerFlow};
+use grid::testing::{
+    Solution, curved_busbars, curved_regulators, newton, random_area, responding_area,
+};
+use grid::{Area, Conditions, PowerFlow};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -39,8 +39,8 @@ impl Trial {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let files = match seed % 6 {
             0 => random_area(seed / 6),
-            1 => regulated(seed / 6),
-            2 => split_streets(&mut random),
+            1 => curved_regulators(seed / 6),
+            2 => curved_busbars(&mut random),
             _ => responding_area(seed),
         };
         let area = Area::parse(&files).unwrap();
@@ -156,52 +156,6 @@ fn lines(case: &Case, random: &mut ChaCha8Rng) -> Lines {
         };
     }
     lines
-}
-
-/// With Q(U) in front of the regulators and behind them.
-fn regulated(seed: u64) -> AreaFiles {
-    let mut files = RegulatedArea::new(seed).files;
-    let listed = String::from_utf8(files.devices.unwrap()).unwrap();
-    let mut text = listed.replacen("limit_profile", "limit_profile,q_of_u", 1);
-    text = text.replace(",\n", ",,\n");
-    for bus in [3, 4, 7].into_iter().filter(|_| !seed.is_multiple_of(5)) {
-        writeln!(text, "r{bus},{bus},load,-1,0,,,,,sun,,0.98:-0.4 1.04:0.4").unwrap();
-    }
-    files.devices = Some(text.into());
-    files
-}
-
-/// Each of two busbars feeds a street by two cables, with Q(U) and with Q(P) curves that bend both ways.
-fn split_streets(random: &mut ChaCha8Rng) -> AreaFiles {
-    let (mut buses, mut branches) = (String::new(), String::new());
-    let mut devices = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,profile,q_of_p,q_of_u\n".to_owned();
-    let curves = ["0.5:0 1.5:-0.8 2.5:-0.8 3:-0.5", "2:0 4:-1.5"];
-    for ([a, b, c], curve) in [[2, 3, 4], [5, 6, 7]].into_iter().zip(curves) {
-        branches += &format!("1 {a} 0.01 0.3 0 40 0 0 1 0 1 -360 360;\n");
-        for (from, to) in [(a, b), (b, a), (b, c)] {
-            let [r, x, charging] = [0.4, 0.4, 0.02].map(|it| it * random.random_range(0.3..1.0));
-            branches += &format!("{from} {to} {r} {x} {charging} 0 0 0 0 0 1 -360 360;\n");
-        }
-        for bus in [a, b, c] {
-            buses += &format!("{bus} 1 0 0 0 0 1 1 0 20 1 1.2 0.8;\n");
-        }
-        devices += &format!(
-            "l{b},{b},load,3,1,,,,,\nb{b},{b},battery,4,3,40,0.5,,,\n\
-             s{c},{c},solar,4,,,,sun,{curve},\nu{c},{c},solar,2,,,,sun,,1.0:0 1.02:-1\n"
-        );
-    }
-    AreaFiles {
-        settings: "id = 'a'\noperator = 'o'\nnetwork = 'network.m'\nregulated_substation = true\n\
-                   interface_voltage_pu = [0.98, 1.04]\nsupply_voltage_pu = [0.95, 1.05]\n"
-            .into(),
-        network: format!(
-            "mpc.version = '2'; mpc.baseMVA = 100;\nmpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.1 0.9;\n{buses}];\n\
-             mpc.gen = [1 0 0 0 0 1 100 1 0 0];\nmpc.branch = [\n{branches}];\n"
-        )
-        .into(),
-        devices: Some(devices.into()),
-        profiles: "time,load,sun\n2027-06-01T00:00:00Z,1,1\n".into(),
-    }
 }
 
 fn axes() -> [Complex; 4] {

@@ -6,7 +6,7 @@ use grid::{Branch, Complex, Day};
 
 use super::Power;
 use crate::Cause;
-use crate::numbers::{Disc, Interval, max, min};
+use crate::numbers::{Disc, Interval, max};
 
 const NO_TREE: Cause = Cause::Malformed("it is compared, but its network is not a tree");
 
@@ -33,8 +33,14 @@ pub struct Span {
     /// x̂. It is 0 under a regulator.
     pub compared: f64,
     pub held: Option<Held>,
-    /// At most the current in z that keeps every rating, and the branch that sets it.
-    pub rating: (f64, usize),
+    pub ratings: Vec<Rating>,
+}
+
+/// One end of a branch keeps its rating if |F + `offset` W| ≤ `current` √W.
+pub struct Rating {
+    pub offset: Power,
+    pub current: f64,
+    pub branch: usize,
 }
 
 /// The W of a bus that a regulator holds.
@@ -138,25 +144,28 @@ impl Tree {
             1 => Disc::of(network.branches[first].impedance),
             _ => each.clone().map(admittance).sum::<Disc>().inverse(),
         };
-        let mut rating = (f64::INFINITY, first);
+        let mut ratings = Vec::new();
         for (index, branch) in each {
-            let share = (z.norm_sqr() / Disc::of(branch.impedance).norm_sqr() * scale).sqrt();
+            let share = z * Disc::of(branch.impedance).inverse();
             for (end, at) in ends(index).into_iter().enumerate() {
+                let shunt = Disc::of(branch.shunts[end]);
                 self.add_shunt(at, branch.shunts[end], scale);
                 if branch.limits[end] == f64::INFINITY {
                     continue;
                 }
-                let ratio = [turns.sqrt(), Interval::of(1.0)][end];
-                let highest = match self.busbars.contains(&at) {
-                    true => day.band[1],
-                    false => network.buses[at].v_max,
+                // That end's current is one multiple of the current in z, plus another of this bus's voltage.
+                let [by_current, by_voltage] = match at == bus {
+                    true => [share, shunt],
+                    false => [share + shunt * z, -shunt],
                 };
-                let charging = Interval::of(Disc::of(branch.shunts[end]).size()) * highest / ratio;
-                let most = ((ratio * branch.limits[end] - charging) / share).low;
-                rating = (
-                    min(most, rating.0),
-                    [rating.1, index][usize::from(most < rating.0)],
-                );
+                let offset = Power::of_disc((by_voltage * by_current.inverse()).conj());
+                let ratio = [turns.sqrt(), Interval::of(1.0)][end];
+                ratings.push(Rating {
+                    offset: offset * (Interval::of(1.0) / scale),
+                    current: (ratio * branch.limits[end] / (by_current.norm_sqr() * scale).sqrt())
+                        .low,
+                    branch: index,
+                });
             }
         }
         let z = Power::of_disc(z) * scale;
@@ -172,7 +181,7 @@ impl Tree {
                 middle: it.square(),
                 band: Interval::new(it.band[0], it.band[1]).squared(),
             }),
-            rating,
+            ratings,
         });
         Ok(())
     }

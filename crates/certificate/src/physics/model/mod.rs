@@ -29,7 +29,7 @@ use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use grid::lanes::C32s;
-use grid::{Complex, Day, narrow};
+use grid::{Complex, Day, Period, narrow};
 use num_complex::Complex32;
 use verifier::Budget;
 
@@ -37,6 +37,7 @@ use super::appeal::Appeals;
 use super::error::Unproven;
 use super::lanes::{FORMULA_ROUNDING, LANES, UNIT};
 use crate::Last;
+use crate::comparison::{self, Tree};
 pub use bundle::Bundle;
 pub use chains::{Lateral, Line, UNLIKENESS};
 use circuit::Circuit;
@@ -69,6 +70,8 @@ pub struct Model<'a> {
     pub(super) tables: Arc<Tables>,
     /// Only a model of last resort has one.
     pub(super) appeal: Option<Arc<Appeals>>,
+    /// Only a [compared](Day::is_compared) day has one.
+    pub(super) tree: Option<Arc<Tree>>,
 }
 
 impl Deref for Model<'_> {
@@ -126,10 +129,14 @@ impl<'a> Model<'a> {
         static LAST: Last<[u8; 32], Tables> = Last::empty();
         // Nothing that the digest leaves out may go into them.
         let tables = LAST.or_build(day.lasting_digest(), || Self::build(&day.lasting(), true))?;
+        static TREE: Last<[u8; 32], Tree> = Last::empty();
+        let tree = || Tree::new(day).map(Arc::new).ok_or(Unproven::IllConditioned);
+        let tree = (day.is_compared()).then(|| TREE.or_build(day.lasting_digest(), tree));
         Ok(Self {
             day,
             tables,
             appeal: None,
+            tree: tree.transpose()?,
         })
     }
 
@@ -146,6 +153,11 @@ impl<'a> Model<'a> {
         self.appeal.as_ref().map(|it| it.budget.clone())
     }
 
+    /// Its tree, if a period is to be proved by comparison networks.
+    pub(crate) fn compares(&self, period: &Period) -> Option<&Tree> {
+        (self.tree.as_deref()).filter(|_| comparison::has_knees(self.day, period))
+    }
+
     pub(super) fn is_last_resort(&self) -> bool {
         self.appeal.is_some()
     }
@@ -157,6 +169,7 @@ impl<'a> Model<'a> {
             day,
             tables,
             appeal: None,
+            tree: None,
         })
     }
 

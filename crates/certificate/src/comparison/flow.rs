@@ -1,0 +1,178 @@
+//! Plain power flows of a block, in lanes. They choose the lines and steer dispatch, and no bound rests on them.
+
+use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
+
+use super::Scene;
+use super::span::{Span, Spans, at_least, within};
+use crate::exact::fused;
+
+/// A shorter step in W says nothing of a curve's slope.
+const LEAST_STEP: f32 = 2e-5;
+/// A flow that runs away is kept within these multiples of its limits.
+const WILDEST: [f32; 2] = [0.25, 4.0];
+
+#[derive(Clone, Debug, Default)]
+pub struct Flow {
+    pub rows: Vec<State>,
+    /// By site: P and Q.
+    sites: Vec<Spans>,
+    /// By depth.
+    sums: Vec<Sums>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    pub w: F32s,
+    /// Its P and Q.
+    pub sent: Spans,
+    /// The curves' part of that Q, if it has any below it.
+    pub curves: F32s,
+    step: F32s,
+    /// The curves' flow, as a constant and a multiple of the parent's W.
+    response: Spans,
+    /// The W and the curves' own Q in the last sweep, and the slope of the chord before it.
+    last: [F32s; 3],
+}
+
+#[derive(Clone, Debug, Default)]
+struct Sums {
+    sent: Spans,
+    curves: F32s,
+    response: Spans,
+}
+
+impl Flow {
+    /// Starts from flat voltages.
+    pub fn begin(&mut self, scene: Scene) {
+        self.rows
+            .resize(self.rows.len().max(scene.rows.len()), State::default());
+        self.sums.resize(scene.tree.depth + 1, Sums::default());
+        for (index, state) in self.rows[..scene.rows.len()].iter_mut().enumerate() {
+            state.w = scene.top[1];
+            let ramps = &scene.given.ramps[scene.fixed[index].ramps.clone()];
+            if !ramps.is_empty() {
+                let steepest = ramps
+                    .iter()
+                    .map(|it| it.drop * it.steepness)
+                    .fold(0.0, f32::max);
+                state.last = [state.w, F32s::ZERO, F32s::splat(-0.5 * steepest)];
+            }
+        }
+    }
+
+    /// Takes the devices' outputs from a block's `columns`.
+    pub fn load(&mut self, scene: Scene, columns: &[F32s]) {
+        let count = scene.block.sites;
+        self.sites.clear();
+        self.sites
+            .extend((0..count).map(|site| [columns[site], columns[count + site]]));
+        dispatch!(simd => {
+            for (plant, (least, bends)) in scene.plants() {
+                let p = columns[plant.column - scene.block.first].load(simd);
+                let mut q = F32::splat(simd, *least);
+                for bend in &scene.given.bends[bends.clone()] {
+                    q = fused(within(p, bend.ends) - bend.ends[0], bend.slope, q);
+                }
+                self.sites[plant.site][1].accumulate(q);
+            }
+        });
+    }
+
+    /// One step of the secant method, going up and then down. Gives the P and Q that reach the interface.
+    pub fn step(&mut self, scene: Scene) -> Spans {
+        dispatch!(simd => {
+            self.up(simd, scene);
+            self.down(simd, scene)
+        })
+    }
+
+    #[inline(always)]
+    fn up<S: Simd>(&mut self, simd: S, scene: Scene) {
+        let zero = F32::splat(simd, 0.0);
+        self.sums[0] = Sums::default();
+        let rows = scene.rows.iter().zip(scene.fixed).zip(&mut self.rows);
+        for ((row, fixed), state) in rows.rev() {
+            let (w, [in_p, in_q]) = (state.w.load(simd), fixed.ranges[0]);
+            let mut p = fused(w, fixed.per_square[0], zero + 0.5 * (in_p[0] + in_p[1]));
+            let mut q = fused(w, fixed.per_square[1], zero + 0.5 * (in_q[0] + in_q[1]));
+            if let Some(site) = row.site {
+                let [own_p, own_q] = &self.sites[site as usize];
+                (p, q) = (p + own_p.load(simd), q + own_q.load(simd));
+            }
+            if fixed.per_voltage != [0.0; 2] {
+                p = fused(w.sqrt(), fixed.per_voltage[0], p);
+                q = fused(w.sqrt(), fixed.per_voltage[1], q);
+            }
+            let (mut curves, mut constant, mut slope) = (zero, zero, zero);
+            if !fixed.ramps.is_empty() {
+                let v = w.sqrt();
+                for ramp in &scene.given.ramps[fixed.ramps.clone()] {
+                    let share = (v - ramp.in_voltage[0]) * ramp.in_voltage[1];
+                    curves = fused(share.max(0.0).min(1.0), -ramp.drop, curves);
+                }
+                let moved = w - state.last[0].load(simd);
+                let chord = ((curves - state.last[1].load(simd)) / moved).min(0.0);
+                slope = (moved.abs().simd_gt(LEAST_STEP)).select(chord, state.last[2].load(simd));
+                state.last = [w.into(), curves.into(), slope.into()];
+                constant = fused(w, -slope, curves);
+            }
+            if row.has_children {
+                let below = &mut self.sums[row.depth];
+                let sent = Span::take(simd, &mut below.sent);
+                (p, q) = (p + sent.low, q + sent.high);
+                if fixed.is_curved {
+                    let response = Span::take(simd, &mut below.response);
+                    (constant, slope) = (constant + response.low, slope + response.high);
+                    curves += std::mem::take(&mut below.curves).load(simd);
+                }
+            }
+            let all = q + curves;
+            let loss = fused(p, p, all * all) / w;
+            state.sent = [p.into(), all.into()];
+            let step = fused(p, 2.0 * row.r, fused(q, 2.0 * row.x, loss * -row.square));
+            state.step.store(step);
+            let above = &mut self.sums[row.depth - 1];
+            Span::new(fused(loss, -row.r, p), fused(loss, -row.x, q)).add_to(&mut above.sent);
+            if fixed.is_curved {
+                let response = match row.held {
+                    Some([middle, _]) => Span::new(fused(slope, middle[0], constant), zero),
+                    None => {
+                        let damping =
+                            (zero + 1.0) / fused(slope, -2.0 * row.x.max(0.0), zero + 1.0);
+                        Span::new(fused(slope, step, constant) * damping, slope * damping)
+                    }
+                };
+                response.store(&mut state.response);
+                response.add_to(&mut above.response);
+                above.curves.accumulate(curves);
+                state.curves.store(curves);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn down<S: Simd>(&mut self, simd: S, scene: Scene) -> Spans {
+        let Sums { sent, curves, .. } = std::mem::take(&mut self.sums[0]);
+        // Going down, each depth's `curves` has the W of its last row.
+        self.sums[0].curves = scene.top[1];
+        let rows = scene.rows.iter().zip(scene.fixed).zip(&mut self.rows);
+        for ((row, fixed), state) in rows {
+            let above = self.sums[row.depth - 1].curves.load(simd);
+            let mut w = above + state.step.load(simd);
+            if fixed.is_curved {
+                let response = Span::load(simd, &state.response);
+                w = fused(fused(above, response.high, response.low), 2.0 * row.x, w);
+            }
+            if let Some([middle, _]) = row.held {
+                w = F32::splat(simd, middle[0]);
+            }
+            self.sums[row.depth].curves.store(w);
+            let least = F32::splat(simd, WILDEST[0] * row.limits[0]);
+            state
+                .w
+                .store(at_least(w, least).min(WILDEST[1] * row.limits[1]));
+        }
+        self.sums.iter_mut().for_each(|it| it.curves = F32s::ZERO);
+        [sent[0], (sent[1].load(simd) + curves.load(simd)).into()]
+    }
+}

@@ -1,0 +1,131 @@
+//! Estimates how loose a patch's boxes would be, so that only those that matter are made small.
+
+use grid::Complex;
+use grid::lanes::{F32, F32s, dispatch, prelude::*};
+
+use super::corners::Solved;
+use super::plan::{Blend, mixed};
+use super::span::{LANES, Span};
+use crate::polygon::cross;
+
+/// The gap that a patch may have, as a share of its set's width. A wall loses less, since it has only one side of that.
+const ALLOWED: f64 = 0.035;
+/// The share of a gap in Q that shows in the losses of P.
+const INTO_P: f64 = 0.03;
+/// However far the band moves a set, it counts as having this share of its width.
+const LEAST_LEFT: f64 = 0.1;
+
+/// A witness after its pull, or the middle of two points.
+#[derive(Clone)]
+pub struct Point {
+    pub blend: Blend,
+    /// About its exchange at each end of the band, with its nudge, in MVA.
+    pub exchange: [Complex; 2],
+    pub share: f64,
+    pub nudge: Complex,
+    /// [`Solved::beyond`], for the knees that some witnesses lie either side of.
+    pub beyond: [Vec<F32s>; 2],
+}
+
+impl Point {
+    pub fn between(&self, other: &Self) -> Self {
+        let middle = |(one, other): (&F32s, &F32s)| {
+            F32s(std::array::from_fn(|it| 0.5 * (one.0[it] + other.0[it])))
+        };
+        Self {
+            blend: mixed([(&self.blend, 0.5), (&other.blend, 0.5)]),
+            exchange: [0, 1].map(|end| (self.exchange[end] + other.exchange[end]) / 2.0),
+            share: self.share.midpoint(other.share),
+            nudge: (self.nudge + other.nudge) / 2.0,
+            beyond: [0, 1].map(|end| {
+                self.beyond[end]
+                    .iter()
+                    .zip(&other.beyond[end])
+                    .map(middle)
+                    .collect()
+            }),
+        }
+    }
+}
+
+/// Each one's [`Point::beyond`]. One that was not solved has zeros.
+pub fn passed_knees(solved: &[Solved]) -> Vec<[Vec<F32s>; 2]> {
+    let lists = || solved.iter().flat_map(|it| &it.beyond);
+    let mut sides = vec![[false; 2]; lists().map(Vec::len).max().unwrap_or(0)];
+    for list in lists() {
+        for ([below, above], &own) in sides.iter_mut().zip(list) {
+            (*below, *above) = (*below | (own < 0.0), *above | (own > 0.0));
+        }
+    }
+    let passed = Vec::from_iter((0..sides.len()).filter(|&it| sides[it] == [true; 2]));
+    let packed = |list: &Vec<f32>| {
+        let own = |knees: &[usize], lane: usize| Some(*list.get(*knees.get(lane)?)?);
+        let lanes = |knees| F32s(std::array::from_fn(|lane| own(knees, lane).unwrap_or(0.0)));
+        passed.chunks(LANES).map(lanes).collect()
+    };
+    solved
+        .iter()
+        .map(|it| it.beyond.each_ref().map(packed))
+        .collect()
+}
+
+/// What a gap costs one set.
+pub struct Scale {
+    /// The gaps in P and Q that a patch may have, in MVA.
+    pub allowed: Complex,
+    /// About what the losses gain for each MVA² of exchange.
+    losses: Complex,
+    base_mva: f64,
+}
+
+impl Scale {
+    pub fn new(points: &[Point], rim: &[[usize; 2]], losses: Complex, base_mva: f64) -> Self {
+        let ends = || rim.iter().map(|it| points[it[0]].exchange);
+        let swept = |it: &[usize; 2]| cross(points[it[0]].exchange[0], points[it[1]].exchange[0]);
+        let area = 0.5 * rim.iter().map(swept).sum::<f64>().abs();
+        let width = |own: fn(Complex) -> f64, other: fn(Complex) -> f64| {
+            let along = || ends().map(|it| other(it[0]));
+            let length = along().fold(f64::MIN, f64::max) - along().fold(f64::MAX, f64::min);
+            let swing =
+                ends().map(|[low, high]| own(high - low).abs()).sum::<f64>() / rim.len() as f64;
+            let width = area / length;
+            (ALLOWED * (width - swing).max(LEAST_LEFT * width)).max(f64::MIN_POSITIVE)
+        };
+        Self {
+            allowed: Complex::new(width(|it| it.re, |it| it.im), width(|it| it.im, |it| it.re)),
+            losses: losses / base_mva,
+            base_mva,
+        }
+    }
+
+    /// That of lines which suit some points in each of so many slices, as a share of what is allowed.
+    pub fn gap(&self, points: &[Point], own: &[usize], slices: u8) -> f64 {
+        let (mut of_knees, mut square) = (0.0_f32, 0.0_f64);
+        dispatch!(simd => {
+            for slice in 0..slices {
+                let shares = [slice, slice + 1].map(|it| f32::from(it) / f32::from(slices));
+                let mut sum = F32::splat(simd, 0.0);
+                for index in 0..points[own[0]].beyond[0].len() {
+                    let mut range = Span::splat(simd, [0.0; 2]);
+                    for &point in own {
+                        let [low, high] = &points[point].beyond;
+                        let (low, high) = (low[index].load(simd), high[index].load(simd));
+                        let (one, other) = (low + (high - low) * shares[0], low + (high - low) * shares[1]);
+                        range = range.holding(Span::new(one.min(other), one.max(other)));
+                    }
+                    sum -= range.low * range.high / (range.high - range.low + f32::MIN_POSITIVE);
+                }
+                of_knees = of_knees.max(sum.to_array().iter().sum());
+            }
+        });
+        for (place, &one) in own.iter().enumerate() {
+            for &other in &own[..place] {
+                square =
+                    square.max((points[one].exchange[0] - points[other].exchange[0]).norm_sqr());
+            }
+        }
+        let gap = self.losses * (square / 4.0)
+            + Complex::new(INTO_P, 1.0) * (self.base_mva * f64::from(of_knees));
+        (gap.re / self.allowed.re).max(gap.im / self.allowed.im)
+    }
+}
