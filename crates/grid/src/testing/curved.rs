@@ -37,7 +37,7 @@ fn curved_plants(seed: u64) -> AreaFiles {
         };
         let own = match cells[2] {
             "wind" => format!(",{}", q_of_u(q)),
-            "solar" if seed % 2 == 0 => format!("0.2:0 0.5:-{q} 0.8:-{q} 1.2:0,"),
+            "solar" if seed.is_multiple_of(2) => format!("0.2:0 0.5:-{q} 0.8:-{q} 1.2:0,"),
             "solar" => format!("0.3:0 3:-{},", 3.0 * q),
             _ => ",".into(),
         };

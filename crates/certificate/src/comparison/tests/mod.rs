@@ -91,7 +91,14 @@ impl Case {
                 Vec::from_iter(own.into_iter().map(narrow))
             };
             let low = end();
-            outputs.push([if seed % 2 == 0 { low.clone() } else { end() }, low]);
+            outputs.push([
+                if seed.is_multiple_of(2) {
+                    low.clone()
+                } else {
+                    end()
+                },
+                low,
+            ]);
         }
         Some(Self {
             tree: Tree::new(&day)?,
