@@ -12,11 +12,13 @@
 //!
 //! A rehearsal makes all but the first, so that the gate's solve needs only that.
 
+use std::cell::Cell;
+
 use crate::head_start::Start;
 use crate::least::{Effort, is_more_secure, optimise_as_taught};
 use crate::margin::{Lack, Margins, foreseen, price_plans, where_harmless, with_room};
 use crate::secure::with_fresh_limits;
-use crate::{Haste, HeadStart, Hurry, Leads, Outcome, Problem};
+use crate::{Ending, Haste, HeadStart, Hurry, Leads, Outcome, Problem};
 
 #[derive(Clone, Copy)]
 pub struct Attempts<'a> {
@@ -31,6 +33,11 @@ impl Attempts<'_> {
         let (first, known) = match start.and_then(|it| it.finish(self, haste)) {
             Some((warm, Some(known))) => (warm, known),
             Some((warm, None)) if haste() > Haste::None => (warm, Lack::default()),
+            // It fell short only in security, so it stands for the first solve from nothing.
+            Some((warm, None)) if warm.ending == Ending::Optimal && self.can_go_on(&warm) => {
+                let margins = warm.margins.clone();
+                (self.in_full(&margins, Some(warm), haste), Lack::default())
+            }
             Some((warm, None)) => {
                 let cold = Haste::Spent.solve_before(haste, |it| self.first(it));
                 let cold = cold.filter(|it| it.violations.is_none() && !is_more_secure(&warm, it));
@@ -49,7 +56,7 @@ impl Attempts<'_> {
                     is_resumed: best.is_resumed,
                     ..it
                 },
-                None => self.afresh(margins, haste),
+                None => self.in_full(margins, None, haste),
             }
         });
         if self.rehearsal.is_none() {
@@ -61,34 +68,39 @@ impl Attempts<'_> {
     }
 
     fn first(self, haste: Hurry) -> Outcome {
-        self.afresh(&foreseen(self.problem, haste), haste)
+        self.in_full(&foreseen(self.problem, haste), None, haste)
     }
 
-    fn afresh(self, wanted: &[Margins], haste: Hurry) -> Outcome {
+    /// Whether the solves that would follow a first one would also follow this. With no margins, those are within the first.
+    fn can_go_on(self, outcome: &Outcome) -> bool {
+        self.problem.grid.is_large() && !outcome.margins.is_empty()
+    }
+
+    /// With every further solve that limits or security may need. Takes the `first` if that has been made.
+    fn in_full(self, wanted: &[Margins], first: Option<Outcome>, haste: Hurry) -> Outcome {
         let Problem { grid, rules, .. } = self.problem;
-        let branches = Vec::from_iter(wanted.iter().map(Margins::of_branches));
-        where_harmless(
-            (grid, rules),
-            branches,
-            haste,
-            |branches, effort: Effort, haste| {
-                let each = branches.iter().zip(wanted);
-                let margins =
-                    Vec::from_iter(each.map(|(own, wanted)| own.with_voltages_of(wanted)));
-                with_fresh_limits(grid, rules, haste, |rules| {
-                    let problem = Problem {
+        let branches = wanted.iter().map(|it| match first {
+            Some(_) => it.of_branches().giving_way_as(it),
+            None => it.of_branches(),
+        });
+        let (branches, first) = (Vec::from_iter(branches), Cell::new(first));
+        let solve = |branches: &[Margins], effort: Effort, haste: Hurry| {
+            if let Some(first) = first.take().filter(|_| effort == Effort::Trial) {
+                return first;
+            }
+            let each = branches.iter().zip(wanted);
+            let margins = Vec::from_iter(each.map(|(own, wanted)| own.with_voltages_of(wanted)));
+            with_fresh_limits(grid, rules, haste, |rules| {
+                let day = (
+                    Problem {
                         rules,
                         ..self.problem
-                    };
-                    optimise_as_taught(
-                        self.leads,
-                        (problem, &margins),
-                        self.rehearsal,
-                        effort,
-                        haste,
-                    )
-                })
-            },
-        )
+                    },
+                    &margins[..],
+                );
+                optimise_as_taught(self.leads, day, self.rehearsal, effort, haste)
+            })
+        };
+        where_harmless((grid, rules), branches, haste, solve)
     }
 }

@@ -53,6 +53,9 @@ const STEPS_A_REVIEW: usize = 5;
 /// A rehearsal leaves its waypoint at this multiple of the wanted gap. Any deeper, and new sets would jam there.
 const WAYPOINT_GAP: f64 = 30.0;
 
+/// A solve from there has jammed if it is still at the second multiple after the first count of steps.
+const JAMMED: (usize, f64) = (10, 10.0);
+
 /// How one solve of the day ended, in its own money and penalties.
 pub struct Found {
     pub ending: Ending,
@@ -355,6 +358,9 @@ impl<'a> Search<'a> {
                 .inspect(|it| self.incumbent.cost_on_plan = *it);
             self.wanted_gap = gap_multiple * self.incumbent.allowance(joint.cost);
             let distance = gap / self.wanted_gap;
+            if self.patience < usize::MAX && steps >= JAMMED.0 && distance > JAMMED.1 {
+                return Halt::Abandoned;
+            }
             self.share_of_savings = Some(distance * gap_multiple * self.incumbent.savings_left());
             self.roster.day.rehearsal.inspect(|it| it.note_step());
             if distance <= WAYPOINT_GAP {

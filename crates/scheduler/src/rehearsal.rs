@@ -146,6 +146,9 @@ impl Rehearsals {
                     guesses: stand_ins.guesses(&view),
                 };
                 self.follow(&view, given, &mut work);
+            } else {
+                // A storm has begun, or the gate's own solve, and either needs the cores.
+                self.latest().is_wanted = Arc::default();
             }
             sleep(PAUSE_AN_AREA * view.frozen.areas.len() as u32).await;
         }
