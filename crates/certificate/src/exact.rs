@@ -6,6 +6,16 @@
 use grid::lanes::{C32, F32, Simd, prelude::*};
 use num_complex::Complex32;
 
+/// What a bound of zero is rounded up to. Products of the least `f32` are subnormal, and some
+/// processors take a hundred times as long over those.
+pub const TINY: f32 = 1e-17;
+
+/// An `f32` above a value.
+#[inline(always)]
+pub fn rounded_up(value: f64) -> f32 {
+    (value as f32 + TINY).next_up()
+}
+
 /// `x * factor + addend`, rounded once. A processor that can't fuse the two emulates it, slowly.
 #[inline(always)]
 pub fn fused<S: Simd>(x: F32<S>, factor: impl SimdInto<F32<S>, S>, addend: F32<S>) -> F32<S> {

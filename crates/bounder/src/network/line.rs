@@ -1,5 +1,6 @@
 //! A line, a bus and a branch end, in `f32` and rounded outwards.
 
+use certificate::exact::TINY;
 use certificate::physics::sweep::UNIT;
 use num_complex::Complex32;
 
@@ -69,5 +70,5 @@ pub fn least(one: f32, other: f32) -> f32 {
 /// doesn't branch.
 #[inline(always)]
 pub fn up(value: f64) -> f32 {
-    (value + value.abs() * f64::from(f32::EPSILON) + f64::from(f32::MIN_POSITIVE)) as f32
+    (value + value.abs() * f64::from(f32::EPSILON) + f64::from(TINY)) as f32
 }

@@ -16,7 +16,7 @@ use num_complex::Complex32;
 
 use super::disc::{Disc, abs};
 use crate::physics::error::Unproven;
-use crate::physics::lanes::UNIT;
+use crate::physics::lanes::{UNIT, rounded_up};
 
 /// The slot whose sum is always zero.
 pub const ZERO: u32 = 0;
@@ -92,10 +92,10 @@ pub struct Factor {
 
 impl Factor {
     pub fn new(exact: Disc) -> Result<Self, Unproven> {
-        let size = (exact.most() as f32).next_up();
+        let size = rounded_up(exact.most());
         let is_sharp = size.is_finite() && exact.radius <= UNIT * abs(exact.centre);
         // So a part's own uncertainty is at most one unit of its bound.
-        let bound = |part: f64| ((part.abs() + exact.radius / UNIT) as f32).next_up();
+        let bound = |part: f64| rounded_up(part.abs() + exact.radius / UNIT);
         let factor = Self {
             value: narrow(exact.centre),
             parts: [exact.centre.re, exact.centre.im].map(bound),

@@ -10,7 +10,7 @@ use num_complex::Complex32;
 use super::circuit::{Pivot, Terminal};
 use super::disc::{Disc, abs};
 use super::steps::Step;
-use crate::physics::lanes::{LANES, UNIT};
+use crate::physics::lanes::{LANES, UNIT, rounded_up};
 
 pub struct Writer<'a> {
     pivots: &'a [Pivot],
@@ -102,7 +102,7 @@ impl<'a> Writer<'a> {
             from: from as u32,
             factor: Complex32::new(factor.centre.re as f32, factor.centre.im as f32),
             // So the factor's own uncertainty is at most one unit of its size.
-            size: ((abs(factor.centre) + factor.radius / UNIT) as f32).next_up(),
+            size: rounded_up(abs(factor.centre) + factor.radius / UNIT),
         });
     }
 

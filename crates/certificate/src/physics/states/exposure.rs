@@ -8,7 +8,7 @@ use std::hint::select_unpredictable;
 use grid::Period;
 use grid::lanes::{F32, Simd, prelude::*};
 
-use crate::physics::lanes::FORMULA_ROUNDING;
+use crate::physics::lanes::{FORMULA_ROUNDING, rounded_up};
 use crate::physics::model::Model;
 
 /// For each device. It is empty if none can lack anything.
@@ -39,7 +39,7 @@ impl Plants {
             let rest = (period.shortfall[bus] - period.firm_shortfall[bus]).max(0.0);
             let per_power = (sums[bus] / (rest * beyond)) as f32 * (1.0 + FORMULA_ROUNDING);
             Plant {
-                cap: (cap as f32).next_down(),
+                cap: -rounded_up(-cap),
                 per_power: select_unpredictable(beyond > 0.0, per_power.min(f32::MAX), 0.0),
             }
         }));
