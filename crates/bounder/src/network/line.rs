@@ -72,3 +72,10 @@ pub fn least(one: f32, other: f32) -> f32 {
 pub fn up(value: f64) -> f32 {
     (value + value.abs() * f64::from(f32::EPSILON) + f64::from(TINY)) as f32
 }
+
+#[test]
+fn a_bound_of_zero_has_a_normal_square() {
+    for bound in [up(0.0), certificate::exact::rounded_up(0.0)] {
+        assert!(bound > 0.0 && (bound * bound).is_normal());
+    }
+}

@@ -85,6 +85,14 @@ impl Mesh {
         }
     }
 
+    /// Takes bounds on the buses' currents, and gives those on their e.
+    pub fn moved_by(&self, currents: impl Iterator<Item = f32>) -> Vec<f32> {
+        let mut slots = (self.whole.bare_sweep).bound_one([0.0].into_iter().chain(currents));
+        slots.truncate(1 + self.rows.len());
+        slots.remove(0);
+        slots
+    }
+
     /// Takes bounds on the buses' currents, and gives those on every slot of the whole's longer sweep.
     pub fn bound(&self, currents: impl Iterator<Item = f32>) -> Vec<f32> {
         (self.whole.sweep).bound_one([0.0].into_iter().chain(currents))

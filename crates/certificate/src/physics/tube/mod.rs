@@ -6,6 +6,7 @@
 
 mod clusters;
 mod couplings;
+mod foresight;
 mod gain;
 mod laterals;
 mod mesh;

@@ -1,5 +1,6 @@
 //! How far the tube reaches from a blend. Any widths are sound, since they are checked afterwards.
 
+use super::foresight::doubted_fall;
 use super::most_rise;
 use super::steady::{Scene, WHOLE};
 use crate::physics::model::{Mesh, Model};
@@ -41,7 +42,11 @@ impl Widths {
         let doubt = (error.load + if may_lack { error.solar } else { 0.0 }) as f32;
         // In a tree, less loss hardly lowers any voltage. In a mesh it moves e by about (e/w)².
         let plays = model.held.iter().filter_map(|it| model.rows[it.0].play);
-        let in_trees = 0.01 + 0.2 * doubt + WIDENING * plays.fold(0.0, f32::max);
+        let in_trees = match doubt > 0.0 && !is_narrow {
+            true => foreseen(doubted_fall(scene)).max(0.01 + 0.2 * doubt),
+            false => 0.01 + 0.2 * doubt,
+        };
+        let in_trees = in_trees + WIDENING * plays.fold(0.0, f32::max);
         // Blends pass the knees of curves, either way.
         let feedback = period
             .responses
@@ -141,16 +146,15 @@ impl Widths {
     }
 }
 
+/// A width that holds a `fall` which left out the losses. Those add a quarter to it, and more on the weak feeders that
+/// fall furthest. A width that proves too narrow costs a whole second proof.
+fn foreseen(fall: f32) -> f32 {
+    0.004 + (1.3 + 4.0 * fall) * fall
+}
+
 /// About the most that forecast error at a mesh's own buses moves any e, with no feedback.
 fn doubted(scene: Scene, mesh: &Mesh) -> f32 {
     let rows = scene.model.rows[mesh.rows.clone()].iter();
     let doubts = rows.map(|row| scene.doubts(row.bus as usize)[WHOLE].most());
-    let moved = mesh
-        .whole
-        .bare_sweep
-        .bound_one([0.0].into_iter().chain(doubts));
-    moved[1..=mesh.rows.len()]
-        .iter()
-        .copied()
-        .fold(0.0, f32::max)
+    mesh.moved_by(doubts).into_iter().fold(0.0, f32::max)
 }
