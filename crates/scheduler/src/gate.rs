@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::alarms::{Alarm, Alarms, some_of};
 use crate::clock::SOLVES_IN_TIME;
+use crate::drafts::keep_offering;
 use crate::metrics::Metrics;
 use crate::outputs::Latest;
 use crate::plan::{Failed, Plan};
@@ -62,7 +63,7 @@ pub struct Gate {
 }
 
 /// A solved schedule, and what it was made from.
-struct Draft {
+struct Candidate {
     schedule: Arc<Schedule>,
     solved: Solved,
     frozen: Arc<Frozen>,
@@ -71,15 +72,15 @@ struct Draft {
 }
 
 #[derive(Default)]
-struct Drafts<'a> {
+struct Candidates<'a> {
     count: u32,
     /// Unless it was refused for more than a refreeze.
-    last: Option<Draft>,
+    last: Option<Candidate>,
     /// It goes on while the last is amended, since that one may be refused for its inputs.
     next: Option<Solving<'a>>,
 }
 
-type Solving<'a> = Pin<Box<dyn Future<Output = anyhow::Result<Draft>> + Send + 'a>>;
+type Solving<'a> = Pin<Box<dyn Future<Output = anyhow::Result<Candidate>> + Send + 'a>>;
 
 /// From when a gate was seen closed to its deadline, if a clock sets one.
 #[derive(Clone, Copy)]
@@ -245,11 +246,20 @@ impl Gate {
     }
 
     async fn keep_trying(&self, overview: &Overview, window: Window) {
-        let mut drafts = Drafts::default();
-        while let Err(error) = self.publish(overview, window, &mut drafts).await {
+        let (latest, offered) = (&self.solver.drafts, &self.metrics.drafts);
+        tokio::select! {
+            biased;
+            never = keep_offering(&self.client, latest, offered) => match never {},
+            () = self.keep_publishing(overview, window) => {}
+        }
+    }
+
+    async fn keep_publishing(&self, overview: &Overview, window: Window) {
+        let mut candidates = Candidates::default();
+        while let Err(error) = self.publish(overview, window, &mut candidates).await {
             let rule = error.downcast_ref().and_then(protocol::Error::rule);
             if rule.is_some_and(|it| it != Rule::Refrozen) {
-                drafts.last = None;
+                candidates.last = None;
             }
             match rule {
                 Some(Rule::Cycle) => return,
@@ -270,7 +280,7 @@ impl Gate {
         }
     }
 
-    async fn draft(&self, cycle: u64, window: Window) -> anyhow::Result<Draft> {
+    async fn candidate(&self, cycle: u64, window: Window) -> anyhow::Result<Candidate> {
         let patience = STANDBY_PATIENCE.min(window.solve_time());
         stand_by(&self.is_eager, window.seen + patience).await;
         let newest = self.solver.deliveries.newest(window.seen + patience);
@@ -281,7 +291,7 @@ impl Gate {
         let solved = solved.await?;
         stand_by(&self.is_active, Instant::now() + STANDBY_DELAY).await;
         let Plan { parts, outcome, .. } = &solved.plan;
-        Ok(Draft {
+        Ok(Candidate {
             schedule: plan::schedule(&solved.inputs, &frozen, parts.clone(), outcome).into(),
             solved,
             frozen,
@@ -293,40 +303,48 @@ impl Gate {
         &'a self,
         overview: &Overview,
         window: Window,
-        drafts: &mut Drafts<'a>,
+        candidates: &mut Candidates<'a>,
     ) -> anyhow::Result<()> {
         let (cycle, seen) = (overview.cycle.number, window.seen);
-        let has_draft = drafts.last.is_some();
-        let is_done_solving = drafts.count >= MOST_SOLVES || window.has_only(LEFT_TO_AMEND);
-        if drafts.next.is_none() && !(has_draft && is_done_solving) {
-            drafts.next = Some(Box::pin(self.draft(cycle, window)));
+        let has_candidate = candidates.last.is_some();
+        let is_done_solving = candidates.count >= MOST_SOLVES || window.has_only(LEFT_TO_AMEND);
+        if candidates.next.is_none() && !(has_candidate && is_done_solving) {
+            candidates.next = Some(Box::pin(self.candidate(cycle, window)));
         }
         let fresh = tokio::select! {
             biased;
-            Some(made) = async { Some(drafts.next.as_mut()?.await) } => Some(made),
-            () = ready(()), if has_draft && is_done_solving => None,
-            () = window.until_left(LEFT_TO_AMEND), if has_draft => None,
+            Some(made) = async { Some(candidates.next.as_mut()?.await) } => Some(made),
+            () = ready(()), if has_candidate && is_done_solving => None,
+            () = window.until_left(LEFT_TO_AMEND), if has_candidate => None,
             ended = self.client.watch_gate(overview) => return ended.map(drop).map_err(Into::into),
         };
-        let (draft, frozen, schedule) = match fresh {
+        let (candidate, frozen, schedule) = match fresh {
             Some(fresh) => {
-                drafts.next = None;
-                let draft = &*drafts.last.insert(fresh?);
-                drafts.count += 1;
-                (draft, draft.frozen.clone(), draft.schedule.clone())
+                candidates.next = None;
+                let candidate = &*candidates.last.insert(fresh?);
+                candidates.count += 1;
+                (
+                    candidate,
+                    candidate.frozen.clone(),
+                    candidate.schedule.clone(),
+                )
             }
             None => {
-                let draft = drafts.last.as_ref().expect("it has one");
+                let candidate = candidates.last.as_ref().expect("it has one");
                 let now = self.client.frozen(cycle).await?;
-                let schedule =
-                    amend::amended(&draft.solved.inputs, &draft.schedule, &draft.frozen, &now)?;
-                (draft, now.into(), schedule.into())
+                let schedule = amend::amended(
+                    &candidate.solved.inputs,
+                    &candidate.schedule,
+                    &candidate.frozen,
+                    &now,
+                )?;
+                (candidate, now.into(), schedule.into())
             }
         };
-        let (version, began_ahead) = (draft.version, draft.solved.began_ahead);
+        let (version, began_ahead) = (candidate.version, candidate.solved.began_ahead);
         let Plan {
             outcome, unusable, ..
-        } = &draft.solved.plan;
+        } = &candidate.solved.plan;
         let made_s = seen.elapsed().as_secs_f64();
         let lightened = plan::lightened(&schedule);
         let offered = lightened.as_ref().unwrap_or(&schedule);

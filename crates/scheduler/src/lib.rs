@@ -9,6 +9,7 @@ mod config;
 mod congestion;
 mod cores;
 mod deliveries;
+mod drafts;
 mod earlier;
 mod fetching;
 mod gate;

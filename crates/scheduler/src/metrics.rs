@@ -19,6 +19,7 @@ pub struct Metrics {
     pub solved_ahead: Counter,
     pub rehearsals: Counter,
     pub resumed: Counter,
+    pub drafts: Counter,
     pub published: Counter,
     cycle: Gauge,
     on_fallback: Gauge,
@@ -48,6 +49,7 @@ impl Metrics {
             "Input files that are not in force",
             all.inputs_refused,
         );
+        registry.register("drafts", "Drafts that the registry has taken", all.drafts);
         registry.register("skipped", "Cycles that it skipped", all.skipped);
         registry.register(
             "failed_solves",

@@ -1,5 +1,7 @@
 //! From what the gate froze to a schedule.
 
+use std::sync::Arc;
+
 use ledger::{Frozen, FrozenArea};
 use optimiser::{
     Area, AreaSet, Ending, Haste, Hurry, Leads, Offer, Outcome, Outlook, Prices, Rules,
@@ -9,14 +11,16 @@ use protocol::calls::MAX_MESSAGE_BYTES;
 use summary::{Basis, Element, FallbackReason, Findings, Header, Kind, Part, Schedule, Violation};
 
 use crate::congestion::{binding, congested};
+use crate::drafts::{Listener, Outline};
 use crate::punctual::Stopgap;
 use crate::sets::Sets;
 use crate::supplies::{self, Probe, Supplies, spare_later_periods};
 use crate::{Earlier, Inputs, listings, misses, unheeded};
 
-/// With more of the grid's own schedule than this, the areas' might not fit in a message.
+/// Every replica keeps every schedule, so no more than this of the grid's own is published.
 const MOST_GRID_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 
+const UNUSABLE: Basis = Basis::Fallback(FallbackReason::Unusable);
 const SHORTAGES_LISTED: usize = 100;
 
 /// What is left of a solve that found no balanced schedule.
@@ -42,7 +46,7 @@ impl Plan {
 }
 
 /// Optimises over the frozen summaries. An area whose summary can't be used, or spoils the
-/// solve, gets its fallback.
+/// solve, gets its fallback. The `listener` hears of the setpoints before the contingencies are checked.
 pub fn plan(
     inputs: &Inputs,
     frozen: &Frozen,
@@ -50,9 +54,10 @@ pub fn plan(
     past: (&Earlier, &Leads),
     threads: usize,
     haste: Hurry,
+    listener: Option<&Listener>,
 ) -> anyhow::Result<Plan> {
     plan_with(
-        (optimise_from, true),
+        (optimise_from, true, listener),
         inputs,
         frozen,
         sets,
@@ -79,7 +84,7 @@ pub fn stopgap(
     };
     let past = (earlier, &Leads::default());
     plan_with(
-        (optimise, kind != Stopgap::Rough),
+        (optimise, kind != Stopgap::Rough, None),
         inputs,
         frozen,
         sets,
@@ -90,11 +95,11 @@ pub fn stopgap(
     .ok()
 }
 
-type Solve<'a> = &'a dyn Fn(&[Outlook], &[Area]) -> Outcome;
+type Solve<'a> = &'a dyn Fn(&[Outlook], &[Area], Outline) -> Outcome;
 type Optimise = fn(&Leads, &Transmission, &Rules, &[Outlook], &[Area], usize, Hurry) -> Outcome;
 
 fn plan_with(
-    (optimise, may_probe): (Optimise, bool),
+    (optimise, may_probe, listener): (Optimise, bool, Option<&Listener>),
     inputs: &Inputs,
     frozen: &Frozen,
     sets: &Sets,
@@ -103,8 +108,18 @@ fn plan_with(
     haste: Hurry,
 ) -> anyhow::Result<Plan> {
     let rules = inputs.rules(frozen.cycle.start, earlier);
-    let solve = |outlooks: &[Outlook], areas: &[Area]| {
-        optimise(leads, &inputs.grid, &rules, outlooks, areas, threads, haste)
+    let solve = |outlooks: &[Outlook], areas: &[Area], outline: Outline| {
+        let telling =
+            (listener.cloned()).map(|tell| leads.telling(Arc::new(move |it| tell(&outline, it))));
+        optimise(
+            telling.as_ref().unwrap_or(leads),
+            &inputs.grid,
+            &rules,
+            outlooks,
+            areas,
+            threads,
+            haste,
+        )
     };
     let probe: Probe =
         &|outlooks, areas, haste| probe(&inputs.grid, &rules, outlooks, areas, threads, haste);
@@ -173,7 +188,14 @@ fn plan_by(
         let sets = sets_of(&usable);
         let is_flexible = |index: usize| sets[index].is_some();
         let (connected, areas) = connect(inputs, frozen, &parts, &sets, &supplies);
-        let mut outcome = solve(&outlooks, &areas);
+        let mut outline = Outline::from_iter(parts.iter().enumerate().map(|(index, part)| {
+            match cause_to_drop(&usable[index], supplies.cause(index)) {
+                Some(_) => (UNUSABLE, false),
+                None => (part.basis, false),
+            }
+        }));
+        connected.iter().for_each(|&index| outline[index].1 = true);
+        let mut outcome = solve(&outlooks, &areas, outline);
         let setpoints = std::mem::take(&mut outcome.setpoints);
         let found = || connected.iter().copied().zip(&setpoints);
         let flexible = || found().filter(|it| is_flexible(it.0) && supplies.cause(it.0).is_none());
@@ -202,10 +224,8 @@ fn plan_by(
             for (index, setpoints) in connected.into_iter().zip(setpoints) {
                 parts[index].setpoints = setpoints;
             }
-            let causes = (usable.iter().enumerate()).map(|(index, set)| match set {
-                Ok(set) => set.and(supplies.cause(index)),
-                Err(cause) => Some(*cause),
-            });
+            let causes = (usable.iter().enumerate())
+                .map(|(index, set)| cause_to_drop(set, supplies.cause(index)));
             let dropped = parts.iter_mut().zip(causes);
             let unusable = dropped
                 .filter_map(|(part, cause)| Some(drop_summary(part, cause?)))
@@ -219,6 +239,16 @@ fn plan_by(
     }
 }
 
+fn cause_to_drop<'a>(
+    set: &Result<Option<&AreaSet>, &'a str>,
+    of_supply: Option<&'a str>,
+) -> Option<&'a str> {
+    match set {
+        Ok(set) => set.and(of_supply),
+        Err(cause) => Some(cause),
+    }
+}
+
 /// Returns what the alarm says of it.
 fn drop_summary(part: &mut Part, cause: &str) -> String {
     tracing::warn!(
@@ -226,7 +256,7 @@ fn drop_summary(part: &mut Part, cause: &str) -> String {
         cause,
         "its summary can't be used, so it is on fallback"
     );
-    part.basis = Basis::Fallback(FallbackReason::Unusable);
+    part.basis = UNUSABLE;
     format!("{} ({cause})", part.area)
 }
 

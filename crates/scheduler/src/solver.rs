@@ -19,13 +19,14 @@ use crate::plan::Plan;
 use crate::punctual::{Allowance, solve_in_time};
 use crate::rehearsal::Rehearsals;
 use crate::sets::Cache;
-use crate::{Inputs, plan};
+use crate::{Inputs, drafts, plan};
 
 pub struct Solver {
     pub deliveries: Arc<Deliveries>,
     pub cache: Cache,
     pub recall: Arc<Recall>,
     pub rehearsals: Rehearsals,
+    pub drafts: drafts::Latest,
     threads: usize,
     /// Without one, a solve waits for every summary.
     has_deadline: bool,
@@ -71,6 +72,7 @@ impl Solver {
             deliveries,
             cache,
             rehearsals: Rehearsals::new(recall.clone(), leads.clone(), threads),
+            drafts: drafts::Latest::default(),
             recall,
             threads,
             has_deadline,
@@ -154,6 +156,10 @@ impl Solver {
             result,
         };
         let (taken, has_deadline) = (self.taken.clone(), self.has_deadline);
+        let (listener, drafts) = (
+            self.listener(frozen.clone(), is_latest.clone()),
+            self.drafts.clone(),
+        );
         tokio::spawn(async move {
             let digests = frozen.areas.values().filter_map(|it| digest(it.basis));
             let digests = Vec::from_iter(digests);
@@ -183,8 +189,19 @@ impl Solver {
                         } else {
                             &leads.at_leisure()
                         };
-                        let plan =
-                            plan::plan(&inputs, &frozen, sets, (earlier, leads), threads, haste);
+                        let listener = Some(&listener).filter(|_| is_first.get());
+                        let plan = plan::plan(
+                            &inputs,
+                            &frozen,
+                            sets,
+                            (earlier, leads),
+                            threads,
+                            haste,
+                            listener,
+                        );
+                        if is_latest.strong_count() > 0 {
+                            drafts.send_replace(None);
+                        }
                         if haste() < Haste::Cancelled && is_first.replace(false) {
                             *taken.lock().expect("no holder panics") =
                                 began.elapsed().min(time * SOLVES_IN_TIME);
@@ -214,6 +231,16 @@ impl Solver {
             });
         });
         job
+    }
+
+    fn listener(&self, frozen: Arc<Frozen>, is_latest: Weak<()>) -> drafts::Listener {
+        let latest = self.drafts.clone();
+        Arc::new(move |outline, setpoints| {
+            if is_latest.strong_count() > 0 {
+                let parts = drafts::parts(&frozen, outline, setpoints);
+                latest.send_replace(Some(Arc::new((frozen.clone(), parts))));
+            }
+        })
     }
 
     fn supersede(&self) -> Weak<()> {

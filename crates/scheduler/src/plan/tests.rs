@@ -1,5 +1,3 @@
-use std::sync::Arc;
-
 use ledger::{Cycle, Terms};
 use summary::{Digest, Quality};
 
@@ -14,6 +12,7 @@ fn first_plan(inputs: &Inputs, frozen: &Frozen, sets: &Sets, haste: Haste) -> an
         (&Earlier::default(), &Leads::default()),
         1,
         &|| haste,
+        None,
     )
 }
 
@@ -272,7 +271,7 @@ fn a_failed_solve_costs_the_doubtful_area_its_summary_and_only_then_the_rest() {
     frozen.areas.insert("b".into(), frozen.areas["a"].clone());
     // The solve fails while the area `spoiler` is flexible, and blames those in `doubtful`.
     let on_fallback = |spoiler: usize, doubtful: &[usize], haste: Haste| {
-        let solve = |outlooks: &[Outlook], areas: &[Area]| {
+        let solve = |outlooks: &[Outlook], areas: &[Area], _| {
             let mut outcome =
                 optimiser::optimise(&inputs.grid, outlooks, areas, 1, &|| Haste::None);
             let is_flexible = |at: &usize| matches!(areas[*at].offer, Offer::Flexible { .. });
@@ -413,7 +412,7 @@ fn a_supply_is_taken_back_once_those_that_it_clashed_with_have_gone_and_the_day_
         area.terms.supply_voltage_pu = Some(range);
     }
     let (solves, rules) = (std::cell::Cell::new(0), Rules::default());
-    let solve = |outlooks: &[Outlook], areas: &[Area]| {
+    let solve = |outlooks: &[Outlook], areas: &[Area], _| {
         solves.set(solves.get() + 1);
         optimiser::optimise(&inputs.grid, outlooks, areas, 1, &|| Haste::None)
     };
@@ -465,4 +464,63 @@ fn an_area_whose_summary_states_no_miss_gets_room_by_what_it_declared() {
             );
         }
     }
+}
+
+#[test]
+fn the_last_draft_has_the_schedules_very_parts() {
+    let (_, mut frozen, mut sets) = congested_by(0.5);
+    let (first, lost) = (frozen.areas["a"].clone(), Digest::of(b"lost"));
+    sets.insert(lost, Err("it is lost".into()));
+    let unusable = Basis::Summary {
+        version: 1,
+        digest: lost,
+        quality: Quality::Full,
+    };
+    // The first has no bus.
+    for (id, basis) in [
+        ("0", first.basis),
+        ("b", unusable),
+        ("c", Basis::Fallback(FallbackReason::Missing)),
+    ] {
+        frozen.areas.insert(
+            id.into(),
+            FrozenArea {
+                basis,
+                fallback: [1.0, 0.5],
+                ..first.clone()
+            },
+        );
+    }
+    let case = "mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 220 1 1.05 0.95; 2 1 0 0 0 0 1 1 0 220 1 1.05 0.95];
+        mpc.gen = [1 0 0 99 -99 1 100 1 99 -99];
+        mpc.branch = [1 2 0 0.01 0 50 0 0 0 0 1; 1 2 0 0.02 0 50 0 0 0 0 1];
+        mpc.gencost = [2 0 0 2 20 0];";
+    let files = [
+        ("transmission.m", case),
+        ("interfaces.csv", "area,bus\na,2\nb,1\nc,2\n"),
+        ("contingencies.csv", "contingency,element,row\n*,branch,*"),
+    ];
+    let inputs = Inputs::of(files.map(|(name, text)| (name.into(), text.into())).into()).unwrap();
+    let (sender, drafts) = std::sync::mpsc::channel();
+    let listener: Listener =
+        Arc::new(move |outline, it| sender.send((outline.clone(), it)).unwrap());
+    let past = (&Earlier::default(), &Leads::default());
+    let made = plan(
+        &inputs,
+        &frozen,
+        &sets,
+        past,
+        1,
+        &|| Haste::None,
+        Some(&listener),
+    )
+    .unwrap();
+    let (outline, setpoints) = drafts.try_iter().last().unwrap();
+    assert_eq!(
+        crate::drafts::parts(&frozen, &outline, setpoints),
+        made.parts
+    );
+    let versions = made.parts.iter().map(|it| it.basis.version());
+    assert!(versions.eq([None, Some(1), None, None]));
 }

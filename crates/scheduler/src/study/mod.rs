@@ -67,7 +67,7 @@ pub fn run(folder: &Path, threads: usize) -> anyhow::Result<String> {
             .and_then(|it| Earlier::new(it, then.as_deref(), inputs, cycle));
         let (earlier, leads) = (earlier.unwrap_or_default(), Leads::default());
         let past = (&earlier, &leads.at_leisure());
-        let plan = plan::plan(inputs, frozen, &sets, past, threads, &|| Haste::None)?;
+        let plan = plan::plan(inputs, frozen, &sets, past, threads, &|| Haste::None, None)?;
         let schedule = plan::schedule(inputs, frozen, plan.parts, &plan.outcome);
         outputs::write(&folder.join(name), &schedule)?;
         reactive::write(&folder.join(name), inputs, &schedule, threads, &|| {
