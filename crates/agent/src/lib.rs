@@ -158,13 +158,15 @@ impl<S: Site> Agent<'_, S> {
         }
     }
 
-    /// No watch ends when a neighbour hears of a switch, so it asks while one has yet to.
+    /// No watch ends when a neighbour hears of a switch, or when the stores are back that have the schedules
+    /// of old results. So it asks while either is awaited.
     async fn next_view(&self, seen: &AreaView) -> Result<AreaView, Error> {
+        let is_owed_hidden = seen.owed.is_empty() && seen.status.results_owed > 0;
         let heeded = async {
             loop {
                 tokio::time::sleep(2 * RETRY).await;
                 let view = self.client.view(self.area).await?;
-                if view.unheeded != seen.unheeded {
+                if view.unheeded != seen.unheeded || view.owed != seen.owed {
                     return Ok(view);
                 }
             }
@@ -172,7 +174,7 @@ impl<S: Site> Agent<'_, S> {
         tokio::select! {
             biased;
             view = self.client.watch(self.area, seen.revision) => view,
-            view = heeded, if !seen.unheeded.is_empty() => view,
+            view = heeded, if !seen.unheeded.is_empty() || is_owed_hidden => view,
         }
     }
 

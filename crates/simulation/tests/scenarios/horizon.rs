@@ -452,6 +452,12 @@ fn an_area_that_owes_results_behind_the_horizon_works_while_the_stores_are_down(
     assert!(reported.is_some());
     (0..2).for_each(|it| world.store(it).set_condition(Condition::Well));
     world.run_for(LONG);
+    let view = world.replica(THREE[0]).unwrap().peek(|it| it.view("a4"));
+    assert_eq!(
+        view.unwrap().status.results_owed,
+        0,
+        "they wait for no gate"
+    );
     assert_clean(world);
 }
 
