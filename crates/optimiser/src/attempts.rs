@@ -101,6 +101,6 @@ impl Attempts<'_> {
                 optimise_as_taught(self.leads, day, self.rehearsal, effort, haste)
             })
         };
-        where_harmless((grid, rules), branches, haste, solve)
+        where_harmless(self.problem, branches, haste, solve)
     }
 }

@@ -272,7 +272,14 @@ impl<'a> Day<'a> {
                 .filter(|it| islands[it.1.bus].is_none());
             dead.for_each(|it| *it.0 = Complex::ZERO);
         });
-        let model = Model::new(grid, rules, sites, area_prices(areas).median, strictness);
+        let model = Model::new(
+            grid,
+            rules,
+            outlooks,
+            sites,
+            area_prices(areas).median,
+            strictness,
+        );
         for area in &mut flexible {
             area.tariff.off_plan = area.tariff.off_plan.map(|price| price / model.money);
         }

@@ -87,6 +87,7 @@ pub fn optimise_from(
         rehearsal,
     }
     .solve(start, haste)
+    .counted_from_plans(grid, outlooks)
 }
 
 /// One solve at the ordinary penalties, with no contingencies and no margins. It shows quickly which limits are hard to keep.
@@ -289,7 +290,7 @@ fn lessen_violation(
         return;
     }
     let prices = area_prices(areas);
-    let spread = prices.dearest / reference_prices(ordinary.grid, prices.median).1;
+    let spread = prices.dearest / reference_prices(ordinary.grid, day.outlooks, prices.median).1;
     let strictness = STRICTNESS.max(STRICTNESS_FOR_DEAREST * spread);
     let mut strict = Day::new(
         day.crew,

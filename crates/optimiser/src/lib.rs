@@ -39,15 +39,16 @@ mod straight;
 
 mod transmission;
 
-pub use area::{AreaSet, Shape, TEAM, Unusable, grouped};
+pub use area::{AreaSet, Bounds, ORDER_TOLERANCE_MW, Room, Shape, TEAM, Unusable, grouped};
 pub use head_start::HeadStart;
 pub use leads::Leads;
 pub use least::{optimise, optimise_from, probe};
-pub use network::{Breach, GridState};
+pub use network::{Bottleneck, Breach, GridState};
+pub use outage::WhatIf;
 pub use problem::{
     Area, Contingency, Ending, Haste, Hurry, Offer, Outcome, Prices, Problem, Ramp, Rules,
 };
 pub use rough::schedule_roughly;
 pub use secure::{Harm, ReactiveBreach, optimise_unguarded, reactive_study};
 pub use summary::Violations;
-pub use transmission::{Bus, Outlook, Role, Transmission};
+pub use transmission::{Bid, Bus, Outlook, Role, Transmission};

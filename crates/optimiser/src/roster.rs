@@ -55,7 +55,7 @@ impl<'a> Roster<'a> {
         kind: impl Fn(&Flexible) -> bool,
     ) -> Self {
         let sites = day.model.sites.len();
-        let ordinary = day.model.grid.ordinary_mwh() / day.model.money;
+        let ordinary = day.model.grid.ordinary_mwh(day.outlooks) / day.model.money;
         let dearest = if ordinary > 0.0 {
             ordinary
         } else {

@@ -53,7 +53,9 @@ pub fn schedule_roughly(
         areas,
         most_threads: threads,
     });
-    voltages.name_shortages(outcome)
+    voltages
+        .name_shortages(outcome)
+        .counted_from_plans(grid, outlooks)
 }
 
 fn on_plan(day: &Day, haste: Hurry) -> Found {

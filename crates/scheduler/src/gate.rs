@@ -3,7 +3,7 @@
 //! Safety needs no lease between schedulers, because the first accepted schedule wins. Being on
 //! standby only saves work.
 
-mod amend;
+pub(crate) mod amend;
 
 use std::convert::Infallible;
 use std::future::{pending, ready};
@@ -290,9 +290,8 @@ impl Gate {
         let solved = (self.solver).solve(inputs.await?, &frozen, window.solve_time());
         let solved = solved.await?;
         stand_by(&self.is_active, Instant::now() + STANDBY_DELAY).await;
-        let Plan { parts, outcome, .. } = &solved.plan;
         Ok(Candidate {
-            schedule: plan::schedule(&solved.inputs, &frozen, parts.clone(), outcome).into(),
+            schedule: plan::schedule(&solved.inputs, &frozen, &solved.plan).into(),
             solved,
             frozen,
             version: shared.version.version,

@@ -3,12 +3,16 @@
 //! They are published with it, since a second solve may find other outputs and prices, and its
 //! inputs may have changed.
 
+use std::collections::HashMap;
+
 use grid::Complex;
 use grid::matpower::Case;
 use optimiser::GridState;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use summary::{Schedule, Security, Violation};
+
+use crate::desk;
 
 /// Values are kept in millionths.
 const PER_UNIT: f64 = 1e6;
@@ -84,7 +88,7 @@ pub const LISTINGS: [Listing; 4] = [
 /// For each of the [`LISTINGS`], its elements.
 pub type Lists = [Vec<Element>; LISTINGS.len()];
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Element {
     pub labels: Vec<u64>,
     /// For each series, its change from each period to the next, which takes fewer bytes.
@@ -92,16 +96,31 @@ pub struct Element {
 }
 
 impl Element {
+    /// Takes each period's values, `width` of them.
+    pub fn new(labels: Vec<u64>, width: usize, periods: impl Iterator<Item = Vec<f64>>) -> Self {
+        let periods = Vec::from_iter(periods);
+        let series =
+            |at: usize| changes(periods.iter().map(|it| (it[at] * PER_UNIT).round() as i64));
+        let changes = (0..width).map(series).collect();
+        Self { labels, changes }
+    }
+
     pub fn series(&self) -> Vec<Vec<f64>> {
-        let values = |changes: &Vec<i64>| {
-            let sums = changes.iter().scan(0_i64, |sum, change| {
-                *sum = sum.wrapping_add(*change);
-                Some(*sum as f64 / PER_UNIT)
-            });
-            sums.collect()
-        };
+        let values = |changes: &Vec<i64>| sums(changes).map(|it| it as f64 / PER_UNIT).collect();
         self.changes.iter().map(values).collect()
     }
+}
+
+pub fn changes(values: impl Iterator<Item = i64>) -> Vec<i64> {
+    let mut last = 0;
+    Vec::from_iter(values.map(|value| value.wrapping_sub(std::mem::replace(&mut last, value))))
+}
+
+pub fn sums(changes: &[i64]) -> impl Iterator<Item = i64> {
+    changes.iter().scan(0_i64, |sum, change| {
+        *sum = sum.wrapping_add(*change);
+        Some(*sum)
+    })
 }
 
 pub fn encode(
@@ -109,19 +128,12 @@ pub fn encode(
     periods: &[GridState],
     violations: &[Violation],
     security: &Security,
+    desk: &desk::Stored,
 ) -> Vec<u8> {
     let lists: Lists = LISTINGS.map(|listing| {
         let element = |(row, labels)| {
-            let mut series = vec![(0_i64, Vec::new()); listing.series.len()];
-            for state in periods {
-                for ((last, changes), value) in series.iter_mut().zip((listing.values)(state, row))
-                {
-                    let value = (value * PER_UNIT).round() as i64;
-                    changes.push(value.wrapping_sub(std::mem::replace(last, value)));
-                }
-            }
-            let changes = series.into_iter().map(|it| it.1).collect();
-            Element { labels, changes }
+            let values = periods.iter().map(|state| (listing.values)(state, row));
+            Element::new(labels, listing.series.len(), values)
         };
         (listing.elements)(case)
             .into_par_iter()
@@ -129,11 +141,16 @@ pub fn encode(
             .map(element)
             .collect()
     });
-    join(&lists, violations, security)
+    join(&lists, violations, security, desk)
 }
 
-pub fn join(lists: &Lists, violations: &[Violation], security: &Security) -> Vec<u8> {
-    postcard::to_stdvec(&(lists, violations, security)).expect("numbers always encode")
+pub fn join(
+    lists: &Lists,
+    violations: &[Violation],
+    security: &Security,
+    desk: &desk::Stored,
+) -> Vec<u8> {
+    postcard::to_stdvec(&(lists, violations, security, desk)).expect("numbers always encode")
 }
 
 /// In the same form, but with only the generators' P, and the guards if they fit too.
@@ -162,6 +179,8 @@ pub struct Listed {
     /// Schedules of release 0.3.0 list none, though they may have had some.
     pub violations: Option<Vec<Violation>>,
     pub security: Security,
+    /// Schedules up to release 0.5.0 have none.
+    pub desk: Option<desk::Stored>,
 }
 
 impl Listed {
@@ -194,6 +213,12 @@ impl Listed {
         Some((0..buses.first()?.first()?.len()).map(state).collect())
     }
 
+    /// By bus's number.
+    pub fn prices(&self) -> HashMap<u64, Vec<f64>> {
+        let prices = |it: &Element| Some((*it.labels.first()?, it.series().into_iter().nth(2)?));
+        self.lists[3].iter().filter_map(prices).collect()
+    }
+
     /// For each generator, its bus's number and its P.
     pub fn outputs_mw(&self) -> impl Iterator<Item = (u64, Vec<f64>)> {
         let output = |it: &Element| Some((*it.labels.get(1)?, it.series().into_iter().next()?));
@@ -212,19 +237,21 @@ pub fn outputs_mw(schedule: &Schedule) -> Option<Vec<Vec<f64>>> {
     )
 }
 
+/// Each release has added its part at the end, and passes over any that it doesn't know.
 pub fn decode(bytes: &[u8]) -> postcard::Result<Listed> {
-    let (lists, rest) = postcard::take_from_bytes(bytes)?;
-    let (violations, rest) = match rest {
-        [] => (None, rest),
-        _ => postcard::take_from_bytes(rest).map(|(all, rest)| (Some(all), rest))?,
-    };
-    let security = match rest {
-        [] => Security::default(),
-        _ => postcard::from_bytes(rest)?,
-    };
+    fn next<'a, T: Deserialize<'a>>(rest: &mut &'a [u8]) -> postcard::Result<Option<T>> {
+        if rest.is_empty() {
+            return Ok(None);
+        }
+        let part;
+        (part, *rest) = postcard::take_from_bytes(rest)?;
+        Ok(Some(part))
+    }
+    let (lists, mut rest) = postcard::take_from_bytes(bytes)?;
     Ok(Listed {
         lists,
-        violations,
-        security,
+        violations: next(&mut rest)?,
+        security: next(&mut rest)?.unwrap_or_default(),
+        desk: next(&mut rest)?,
     })
 }

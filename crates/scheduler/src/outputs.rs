@@ -23,7 +23,7 @@ use crate::alarms::{Alarm, Alarms};
 use crate::deliveries::Deliveries;
 use crate::listings::{self, LISTINGS, Listed};
 use crate::metrics::Metrics;
-use crate::reactive;
+use crate::{desk, reactive};
 
 const JSON: &str = "schedule.json";
 const VIOLATIONS: &str = "violations.csv";
@@ -151,8 +151,9 @@ fn in_spare_time<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 pub fn names() -> impl Iterator<Item = String> {
     let tables = LISTINGS.iter().map(|it| format!("{}.csv", it.name));
     [JSON, VIOLATIONS, SECURITY, REACTIVE]
-        .map(String::from)
         .into_iter()
+        .chain(desk::FILES)
+        .map(String::from)
         .chain(tables)
 }
 
@@ -169,11 +170,14 @@ pub fn remove_unless_of(folder: &Path, id: Option<ScheduleId>) -> io::Result<()>
 /// Replaces each file atomically. The JSON file goes last, so once it names a cycle, all do.
 pub fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
     let lists = listings::decode(schedule.grid().unwrap_or_default());
+    let listed = lists.context("the schedule's generation and flows can't be read")?;
+    let report = desk::Report::in_listed(&listed, schedule.parts());
     let Listed {
         lists,
         violations,
         security,
-    } = lists.context("the schedule's generation and flows can't be read")?;
+        ..
+    } = listed;
     let (disk, header) = (RealDisk::open(folder)?, schedule.header());
     disk.remove(REACTIVE)?;
     let mut whole = json!({
@@ -200,6 +204,14 @@ pub fn write(folder: &Path, schedule: &Schedule) -> anyhow::Result<()> {
     match violations {
         Some(all) => disk::replace(&disk, VIOLATIONS, &violations_csv(header, all)?)?,
         None => disk.remove(VIOLATIONS)?,
+    }
+    let tables = report.map(|it| desk::tables(header, &it)).transpose()?;
+    let mut tables = tables.into_iter().flatten();
+    for name in desk::FILES {
+        match tables.next() {
+            Some(bytes) => disk::replace(&disk, name, &bytes)?,
+            None => disk.remove(name)?,
+        }
     }
     for (listing, elements) in LISTINGS.iter().zip(lists) {
         let columns = [&["cycle", "time"], listing.labels, listing.series].concat();

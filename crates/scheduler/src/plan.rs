@@ -12,10 +12,11 @@ use summary::{Basis, Element, FallbackReason, Findings, Header, Kind, Part, Sche
 
 use crate::congestion::{binding, congested};
 use crate::drafts::{Listener, Outline};
+use crate::ordered::within_orders;
 use crate::punctual::Stopgap;
 use crate::sets::Sets;
 use crate::supplies::{self, Probe, Supplies, spare_later_periods};
-use crate::{Earlier, Inputs, listings, misses, unheeded};
+use crate::{Earlier, Inputs, desk, listings, misses, unheeded};
 
 /// Every replica keeps every schedule, so no more than this of the grid's own is published.
 const MOST_GRID_BYTES: usize = MAX_MESSAGE_BYTES / 2;
@@ -33,6 +34,7 @@ pub struct Plan {
     pub outcome: Outcome,
     /// Each area whose summary could not be used, with the cause.
     pub unusable: Vec<String>,
+    pub desk: desk::Stored,
 }
 
 impl Plan {
@@ -128,7 +130,7 @@ fn plan_with(
         frozen,
         sets,
         (&solve, may_probe.then_some(probe)),
-        haste,
+        (threads, haste),
     )
 }
 
@@ -137,7 +139,7 @@ fn plan_by(
     frozen: &Frozen,
     sets: &Sets,
     (solve, probe): (Solve, Option<Probe>),
-    haste: Hurry,
+    (threads, haste): (usize, Hurry),
 ) -> anyhow::Result<Plan> {
     let periods = frozen.cycle.periods as usize;
     let mut outlooks = inputs.outlooks(frozen.cycle.start, periods)?;
@@ -163,8 +165,14 @@ fn plan_by(
             usable[index] = Err("no generator reaches its bus");
         }
     }
-    let sets_of =
-        |usable: &[Result<_, _>]| Vec::from_iter(usable.iter().map(|it| it.ok().flatten()));
+    let whole = Vec::from_iter(usable.iter().map(|it| it.ok().flatten()));
+    let members =
+        (frozen.areas.keys().zip(&whole)).map(|(id, set)| Some((&**id, (*set)?, &[][..])));
+    let ordered = within_orders(inputs, &frozen.cycle, members, threads);
+    let sets_of = |usable: &[Result<_, _>]| {
+        let each = ordered.iter().zip(usable);
+        Vec::from_iter(each.map(|(set, usable)| set.as_deref().filter(|_| usable.is_ok())))
+    };
     let sets = sets_of(&usable);
     supplies.settle_each_bus(|index| sets[index].is_some());
     if let Some(probe) = probe.filter(|_| supplies.may_clash()) {
@@ -230,7 +238,13 @@ fn plan_by(
             let unusable = dropped
                 .filter_map(|(part, cause)| Some(drop_summary(part, cause?)))
                 .collect();
+            let areas = parts
+                .iter()
+                .zip(whole)
+                .map(|(part, set)| (part, part.basis.version().and(set).map(Arc::as_ref)));
+            let day = (inputs, frozen.cycle.start);
             return Ok(Plan {
+                desk: desk::gather(day, &outlooks, &Vec::from_iter(areas), &outcome),
                 parts,
                 outcome,
                 unusable,
@@ -240,7 +254,7 @@ fn plan_by(
 }
 
 fn cause_to_drop<'a>(
-    set: &Result<Option<&AreaSet>, &'a str>,
+    set: &Result<Option<&Arc<AreaSet>>, &'a str>,
     of_supply: Option<&'a str>,
 ) -> Option<&'a str> {
     match set {
@@ -277,10 +291,11 @@ pub fn lightened(schedule: &Schedule) -> Option<Schedule> {
     })
 }
 
-pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Outcome) -> Schedule {
+pub fn schedule(inputs: &Inputs, frozen: &Frozen, plan: &Plan) -> Schedule {
+    let Plan { parts, outcome, .. } = plan;
     let violations: Vec<_> = outcome
         .each_violation()
-        .chain(unplaced(inputs, &parts))
+        .chain(unplaced(inputs, parts))
         .chain(supplies::missed(inputs, frozen, outcome))
         .collect();
     let ending = match outcome.ending {
@@ -302,6 +317,7 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
                 .cloned(),
         ),
         unheeded: unheeded::passed(inputs.grid.case(), &outcome.periods),
+        missed_orders: inputs.missed_orders(frozen.cycle.start, parts),
         stored_energy_spent: outcome.stored_energy_spent,
         ..Findings::new(ending, outcome.penalty, &violations)
     };
@@ -316,8 +332,9 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, parts: Vec<Part>, outcome: &Ou
         &outcome.periods,
         &violations,
         &outcome.security,
+        &plan.desk,
     );
-    Schedule::with_grid(header, parts, grid, findings)
+    Schedule::with_grid(header, parts.clone(), grid, findings)
 }
 
 /// No generator covers an area that has no bus, and no flow carries it.
@@ -342,7 +359,7 @@ fn unplaced(inputs: &Inputs, parts: &[Part]) -> Vec<Violation> {
 }
 
 /// `None` for an area that is on fallback.
-fn usable_set(basis: Basis, sets: &Sets, periods: usize) -> Result<Option<&AreaSet>, &str> {
+fn usable_set(basis: Basis, sets: &Sets, periods: usize) -> Result<Option<&Arc<AreaSet>>, &str> {
     let Basis::Summary { digest, .. } = basis else {
         return Ok(None);
     };

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use ledger::Frozen;
-use optimiser::{Area, Haste, HeadStart, Hurry, Leads, Offer, Problem};
+use optimiser::{Area, AreaSet, Haste, HeadStart, Hurry, Leads, Offer, Problem};
 use protocol::Client;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::earlier::Recall;
 use crate::metrics::Metrics;
+use crate::ordered::within_orders;
 use crate::sets::Sets;
 use crate::stand_ins::{Guess, StandIns, change_of_plans};
 use crate::supplies::Supplies;
@@ -226,11 +227,22 @@ impl Given {
         let Ok(outlooks) = inputs.outlooks(cycle.start, cycle.periods as usize) else {
             return false;
         };
+        let members = self
+            .frozen
+            .areas
+            .keys()
+            .zip(&self.guesses)
+            .map(|(id, guess)| match guess {
+                Guess::Real(set) => Some((&**id, set, &[][..])),
+                Guess::StandIn(set, shifts) => Some((&**id, set, &shifts[..])),
+                Guess::Fixed(_) => None,
+            });
+        let sets = within_orders(inputs, cycle, members, most_threads);
         let problem = Problem {
             grid: &inputs.grid,
             rules: &inputs.rules(cycle.start, earlier),
             outlooks: &outlooks,
-            areas: &self.areas(),
+            areas: &self.areas(&sets),
             most_threads,
         };
         let began = Instant::now();
@@ -256,14 +268,16 @@ impl Given {
     }
 
     /// As the gate's solve will list them, and then what moves each stand-in.
-    fn areas(&self) -> Vec<Area<'_>> {
+    fn areas<'a>(&'a self, ordered: &'a [Option<Arc<AreaSet>>]) -> Vec<Area<'a>> {
         let mut supplies = Supplies::new(&self.inputs, &self.frozen);
         supplies.settle_each_bus(|index| self.guesses[index].set().is_some());
         let (mut areas, mut shifts) = (Vec::new(), Vec::new());
         for (index, ((id, area), guess)) in self.frozen.areas.iter().zip(&self.guesses).enumerate()
         {
             let offer = match guess {
-                Guess::Real(set) | Guess::StandIn(set, _) => plan::flexible(area, set),
+                Guess::Real(set) | Guess::StandIn(set, _) => {
+                    plan::flexible(area, ordered[index].as_ref().unwrap_or(set))
+                }
                 Guess::Fixed(setpoints) => Offer::Fixed(setpoints),
             };
             let own = plan::place(&self.inputs, (id, area), supplies.kept(index), offer);

@@ -37,6 +37,18 @@ pub struct Findings {
     /// Alarms for limits that the case states, and that no solve keeps.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheeded: Vec<String>,
+    /// One for each area whose setpoints are outside its orders, from the worst.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missed_orders: Vec<MissedOrder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MissedOrder {
+    pub area: String,
+    /// The worst period, its setpoint, and the bound that that passes.
+    pub period: u32,
+    pub setpoint_mw: f64,
+    pub bound_mw: f64,
 }
 
 /// A branch that keeps its rating at the setpoints, but may not if areas miss them by what their terms allow.
@@ -115,6 +127,7 @@ impl Findings {
             shortages: Vec::new(),
             voltage_shortages: Vec::new(),
             unheeded: Vec::new(),
+            missed_orders: Vec::new(),
         }
     }
 }
@@ -189,6 +202,24 @@ pub fn alarms(header: &Header, findings: Option<&Findings>) -> Vec<String> {
             worst.voltage_pu,
             worst.limit_pu,
             String::from_iter([time, also_short(others)].into_iter().flatten())
+        ));
+    }
+    if let Some([worst, others @ ..]) = findings.map(|it| &it.missed_orders[..]) {
+        let side = if worst.setpoint_mw > worst.bound_mw {
+            "most"
+        } else {
+            "least"
+        };
+        let time = time_of(worst.period).map(|it| format!(" at {it}"));
+        let others = Vec::from_iter(others.iter().map(|it| it.area.clone()));
+        let others = (!others.is_empty())
+            .then(|| format!(". It can't keep those of {} either", grid::some_of(&others)));
+        found.push(format!(
+            "can't keep an order: {} is to import at {side} {} MW, but gets {:.3}{}",
+            worst.area,
+            worst.bound_mw,
+            worst.setpoint_mw,
+            String::from_iter([time, others].into_iter().flatten())
         ));
     }
     found.extend(findings.iter().flat_map(|it| it.unheeded.clone()));

@@ -27,7 +27,7 @@ pub use digest::Digest;
 pub use encoding::{Encoded, MAX_SUMMARY_BYTES, StoredSummary};
 pub use envelope::DecodeError;
 pub use facets::Facets;
-pub use findings::{Binding, Ending, Findings, Shortage, VoltageShortage};
+pub use findings::{Binding, Ending, Findings, MissedOrder, Shortage, VoltageShortage};
 pub use grid::PERIOD;
 pub use grid::limits::PERIODS as MAX_PERIODS;
 pub use miss::Miss;

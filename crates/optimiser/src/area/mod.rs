@@ -7,7 +7,9 @@ mod group;
 mod iterate;
 mod layout;
 mod mark;
+mod orders;
 mod response;
+mod room;
 mod scaling;
 mod shape;
 mod start;
@@ -17,6 +19,7 @@ mod table;
 mod triangle;
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use grid::Complex;
 use summary::Summary;
@@ -26,7 +29,9 @@ pub(crate) use group::Group;
 pub use group::{TEAM, grouped};
 pub(crate) use iterate::{Bends, GroupIterate};
 pub(crate) use mark::Mark;
+pub use orders::{Bounds, ORDER_TOLERANCE_MW};
 pub(crate) use response::{Elasticity, Response};
+pub use room::Room;
 pub use shape::Shape;
 
 use crate::lanes::along;
@@ -71,6 +76,8 @@ pub struct AreaSet {
     points: start::Points,
     /// No other set of this process has it.
     id: u64,
+    /// What it was last found to be [within](Self::within) some bounds.
+    ordered: Mutex<Option<(Bounds, Arc<Self>)>>,
 }
 
 static SETS_MADE: AtomicU64 = AtomicU64::new(0);
@@ -106,6 +113,7 @@ impl AreaSet {
                     shape,
                     points,
                     id: SETS_MADE.fetch_add(1, Ordering::Relaxed),
+                    ordered: Mutex::default(),
                 }),
             };
             (name, set)
@@ -121,6 +129,11 @@ impl AreaSet {
     /// The setpoints that are as near its plan as it allows.
     pub fn on_plan(&self) -> Vec<Vec<f64>> {
         self.setpoints(self.nearest())
+    }
+
+    /// Their P and Q.
+    pub fn exchanges_on_plan(&self) -> impl Iterator<Item = Complex> {
+        (0..self.periods()).map(|period| exchange_in(self.nearest(), period))
     }
 
     /// Each period's P and Q on plan, whether or not the set holds them.

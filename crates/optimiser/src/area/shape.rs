@@ -14,7 +14,7 @@ const MOST_EXTENT: f64 = 1e3;
 /// A generous share of the terms' sizes for the rounding in a sum.
 const ROUNDING: f64 = 1e-14;
 /// A column whose name ends like this holds stored energy.
-const STORED: &str = "stored_mwh";
+pub(super) const STORED: &str = "stored_mwh";
 
 pub struct Shape {
     pub(crate) layout: Layout,

@@ -86,6 +86,12 @@ impl Setting {
             for row in 0..grid.case().generators.len() {
                 let [was, now] = outlooks.map(|it| it.finite_output_range(grid.case(), row));
                 change += (now[0] - was[0]).abs().max((now[1] - was[1]).abs());
+                if let [Some(old), Some(new)] = outlooks.map(|it| it.bid(row)) {
+                    let prices = (new.price_up - old.price_up).abs()
+                        + (new.price_down - old.price_down).abs();
+                    let share = prices / (old.dearest() + new.dearest()).max(f64::MIN_POSITIVE);
+                    change += (new.plan_mw - old.plan_mw).abs() + share * (now[1] - now[0]);
+                }
             }
             let is_sane = (at_sites.zip(&most)).all(|((was, now), most)| {
                 (now - was).l1_norm() <= most + MOST_AT_A_SITE[1] * whole

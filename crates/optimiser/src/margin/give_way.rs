@@ -9,7 +9,8 @@ use super::{Margin, Margins};
 use crate::least::{Effort, is_as_lawful, is_more_secure};
 use crate::network::CLEAR_SHARE;
 use crate::secure::{SECURE, gravity, unsecured_before};
-use crate::{Ending, GridState, Haste, Hurry, Outcome, Rules, Transmission};
+use crate::transmission::Conditions;
+use crate::{Ending, GridState, Haste, Hurry, Outcome, Problem, Transmission};
 
 /// The most solves with fewer margins. A large grid has one.
 const MOST_RETRIES: usize = 4;
@@ -18,7 +19,12 @@ const NEAR: f64 = 1e-3;
 
 /// Takes each period's margins, and a way to solve with any. With an empty list, no period has them.
 pub fn where_harmless(
-    (grid, rules): (&Transmission, &Rules),
+    Problem {
+        grid,
+        rules,
+        outlooks,
+        ..
+    }: Problem,
     mut margins: Vec<Margins>,
     haste: Hurry,
     solve: impl Fn(&[Margins], Effort, Hurry) -> Outcome,
@@ -75,11 +81,12 @@ pub fn where_harmless(
         return last;
     }
     let retries = if grid.is_large() { 1 } else { MOST_RETRIES };
+    let dearest_mwh = grid.dearest_mwh(&Vec::from_iter(outlooks.iter().map(Conditions::from)));
     for retry in 1..=retries {
         for period in harmed {
             let own = &mut margins[period];
             let state = last.periods.get(period);
-            let has_eased = state.is_some_and(|it| own.give_up_strained(grid, it));
+            let has_eased = state.is_some_and(|it| own.give_up_strained(grid, it, dearest_mwh));
             // The trial may only have lacked effort.
             if retry == MOST_RETRIES || retry > 1 && !has_eased {
                 *own = own.given_up();
@@ -101,7 +108,12 @@ pub fn where_harmless(
 
 impl Margins {
     /// Those that this dispatch enters, or keeps at more than any generator's price. Returns whether there were any.
-    fn give_up_strained(&mut self, grid: &Transmission, state: &GridState) -> bool {
+    fn give_up_strained(
+        &mut self,
+        grid: &Transmission,
+        state: &GridState,
+        dearest_mwh: f64,
+    ) -> bool {
         let each = grid
             .branches
             .iter()
@@ -109,11 +121,7 @@ impl Margins {
             .map(|(branch, &margin)| {
                 let ends = &grid.case().branches[branch.row];
                 let rent = (state.prices[ends.from] - state.prices[ends.to]).abs();
-                let least = if rent > grid.dearest_mwh() {
-                    -NEAR
-                } else {
-                    NEAR
-                };
+                let least = if rent > dearest_mwh { -NEAR } else { NEAR };
                 let is_strained = branch.rating.is_some_and(|mva| {
                     margin.capped(mva).worst_of(branch, state) - mva > least * mva
                 });

@@ -94,6 +94,8 @@ impl Dispatch {
                 .prices
                 .iter_mut()
                 .for_each(|it| *it = it.clamp(-most, most));
+            let most = to.penalties.overload_per_mva * to.money;
+            (self.state.bottlenecks.iter_mut()).for_each(|it| it.price = it.price.min(most));
         }
         self
     }
@@ -218,7 +220,7 @@ impl Model<'_> {
         for (at, outputs) in flat.outputs.iter_mut().enumerate() {
             let origin = origin.map_or(outputs.value, |it| it.outputs[at].value);
             outputs.tilt(
-                self.money,
+                (outlook, self.money),
                 |bus| Some(tilt(bus)? * penalty),
                 origin,
                 HOLDING * penalty,
@@ -226,7 +228,7 @@ impl Model<'_> {
         }
         let (_, mut afar) = descend(flat, barrier, RESUMING_MW, has_time);
         for outputs in &mut afar.outputs {
-            outputs.tilt(self.money, |_| Some(0.0), outputs.value, 0.0);
+            outputs.tilt((outlook, self.money), |_| Some(0.0), outputs.value, 0.0);
         }
         afar.resume_while(warmth, has_time)
     }

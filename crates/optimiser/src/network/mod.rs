@@ -2,6 +2,7 @@
 
 mod block;
 mod bold;
+mod bottleneck;
 mod dead;
 mod descent;
 mod dispatch;
@@ -22,6 +23,7 @@ mod turn;
 mod wide;
 
 pub(crate) use bold::Bold;
+pub use bottleneck::Bottleneck;
 pub(crate) use dispatch::{Dispatch, PENALTY_LEFT, Solved, keep_better};
 pub(crate) use iterate::GridIterate;
 pub(crate) use lesser::{CLEAR_SHARE, SLIGHT_SHARE};
@@ -32,6 +34,7 @@ pub(crate) use tolls::{Taps, Tolled};
 
 use crate::barrier::{Aim, Step};
 use crate::lanes::LANES;
+use crate::transmission::Conditions;
 use crate::{Bus, Outlook, Rules, Transmission};
 
 /// A solve has its own unit of money, in which the price that sets the penalties is this. Its floors,
@@ -91,8 +94,12 @@ pub(crate) struct Model<'a> {
 }
 
 /// In the case's money: the dearest generator's price, and the one that sets the penalties.
-pub(crate) fn reference_prices(grid: &Transmission, area_price: f64) -> (f64, f64) {
-    let prices = [grid.dearest_mwh(), area_price];
+pub(crate) fn reference_prices(
+    grid: &Transmission,
+    outlooks: &[Conditions],
+    area_price: f64,
+) -> (f64, f64) {
+    let prices = [grid.dearest_mwh(outlooks), area_price];
     let dearest = prices.into_iter().find(|it| *it > 0.0).unwrap_or(1.0);
     (dearest, dearest.max(area_price))
 }
@@ -102,11 +109,12 @@ impl<'a> Model<'a> {
     pub fn new(
         grid: &'a Transmission,
         rules: &'a Rules,
+        outlooks: &[Conditions],
         sites: Vec<Site>,
         area_price: f64,
         strictness: f64,
     ) -> Self {
-        let (dearest, reference) = reference_prices(grid, area_price);
+        let (dearest, reference) = reference_prices(grid, outlooks, area_price);
         let money = reference / REFERENCE_PRICE * (strictness / MOST_STRICTNESS).max(1.0);
         let overload_per_mva = 50.0 * strictness * reference / money;
         let penalties = Penalties {

@@ -7,7 +7,7 @@ use super::wide::Spot;
 use crate::barrier::{Aim, Step, Tally};
 use crate::lanes::*;
 use crate::limit::Hard;
-use crate::transmission::{Outlook, Supply};
+use crate::transmission::{Conditions, Outlook, Supply};
 
 /// Gives an output whose limits are equal an inside, in MW.
 const LEAST_ROOM: f64 = 1e-6;
@@ -37,12 +37,13 @@ impl<'a> Outputs<'a> {
     /// inside the limits.
     pub fn new(
         supplies: [&'a Supply; LANES],
-        outlook: &Outlook,
+        outlook: &Conditions,
         share: f64,
         money: f64,
         barrier: f64,
     ) -> Self {
         let limits = supplies.map(|supply| supply.limits_in(outlook));
+        let costs = supplies.map(|supply| supply.cost_in(outlook));
         let least = by_lane(|lane| limits[lane][0]).0;
         let most = by_lane(|lane| limits[lane][1].max(least[lane] + LEAST_ROOM)).0;
         let value = by_lane(|lane| {
@@ -57,7 +58,7 @@ impl<'a> Outputs<'a> {
             toll: F64s::ZERO,
             toll_rise: F64s::ZERO,
             drag: F64s::ZERO,
-            cost: [0, 1, 2].map(|power| by_lane(|lane| supplies[lane].cost[power] / money)),
+            cost: [0, 1, 2].map(|power| by_lane(|lane| costs[lane][power] / money)),
             low: Hard::centred(by_lane(|lane| value.0[lane] - least[lane]), barrier),
             high: Hard::centred(by_lane(|lane| most[lane] - value.0[lane]), barrier),
         }
@@ -118,7 +119,7 @@ impl<'a> Outputs<'a> {
     /// It takes each one's bus. One that gets no price is drawn to its `origin`, by `pull` times its distance squared.
     pub fn tilt(
         &mut self,
-        money: f64,
+        (outlook, money): (&Conditions, f64),
         mut extra: impl FnMut(usize) -> Option<f64>,
         origin: F64s,
         pull: f64,
@@ -127,7 +128,7 @@ impl<'a> Outputs<'a> {
             let more = extra(supply.feeds[0].bus)
                 .map_or([-2.0 * pull * origin.0[lane], pull], |it| [it, 0.0]);
             for power in [1, 2] {
-                self.cost[power].0[lane] = supply.cost[power] / money + more[power - 1];
+                self.cost[power].0[lane] = supply.cost_in(outlook)[power] / money + more[power - 1];
             }
         }
     }

@@ -8,7 +8,9 @@ use super::block::{ANGLE, VOLTAGE, Vector};
 use super::flow::Flows;
 use super::guard::Guards;
 use super::node::PER_PU;
-use super::{GridIterate, RAMP_WEIGHT, REFERENCE_PRICE, UNSERVED_WEIGHT, VOLTAGE_WEIGHT};
+use super::{
+    Bottleneck, GridIterate, RAMP_WEIGHT, REFERENCE_PRICE, UNSERVED_WEIGHT, VOLTAGE_WEIGHT,
+};
 use crate::lanes::*;
 use crate::limit::Soft;
 use crate::secure::Key;
@@ -35,6 +37,7 @@ pub struct GridState {
     pub flows: Vec<[Complex; 2]>,
     /// The same for each DC line.
     pub dc_flows: Vec<[Complex; 2]>,
+    pub bottlenecks: Vec<Bottleneck>,
     pub breaches: Vec<Breach>,
     /// Their extent.
     pub violations: Violations,
@@ -370,6 +373,7 @@ impl GridIterate<'_> {
             generation,
             flows: vec![[Complex::ZERO; 2]; case.branches.len()],
             dc_flows,
+            bottlenecks: self.bottlenecks(),
             breaches: Vec::new(),
             violations: Violations::default(),
         };

@@ -16,8 +16,10 @@ mod progress;
 mod shares;
 mod sweep;
 mod topology;
+mod what_if;
 
 pub use jacobian::{End, Pair, apply};
 pub use point::{Point, Trial, Unit};
 pub use sweep::{Sweep, TRIALS};
 pub use topology::{Outage, Topology};
+pub use what_if::WhatIf;

@@ -40,12 +40,13 @@ impl<'a> Slopes<'a> {
         };
         for (unit, ramp) in ramps.iter().enumerate() {
             let (row, generator) = (ramp.generator, &grid.case().generators[ramp.generator]);
-            let is_on = generator.in_service && grid.numbers[generator.bus].is_some();
             it.units[row] = Some(unit);
             let (mut level_before, mut range_before) = (ramp.before_mw, [0.0; 2]);
             for (period, outlook) in outlooks.iter().enumerate() {
-                let (level, range) = match is_on && !outlook.generators_out.contains(&row) {
-                    true => (0.0, outlook.finite_output_range(grid.case(), row)),
+                let transit = outlook.bid(row).filter(|it| it.is_in_transit);
+                let lack = transit.map_or(0.0, |it| Role::resting_mw(generator) - it.plan_mw);
+                let (level, range) = match grid.runs(row, outlook) {
+                    true => (lack, outlook.finite_output_range(grid.case(), row)),
                     false => (Role::resting_mw(generator), [0.0; 2]),
                 };
                 let jump = level_before.map(|before| level - before);

@@ -2,6 +2,7 @@
 //!
 //! Spare buses, which nothing joins, fill up the last lanes. Spare branches and supplies stand at one.
 
+mod bid;
 mod branch;
 mod cost;
 mod near;
@@ -17,6 +18,7 @@ use grid::matpower::{self, BusKind, Case};
 use grid::{Complex, Error, Problem};
 use summary::Digest;
 
+pub use bid::Bid;
 pub(crate) use branch::{AngleLimits, Branch, Branches};
 pub(crate) use outlook::Conditions;
 pub use outlook::Outlook;
@@ -48,6 +50,8 @@ pub struct Transmission {
     pub(crate) supplies: Vec<Supply>,
     /// The same, each also feeding its [port](Self::port).
     ported: Vec<Supply>,
+    /// Those that only bids use, without ports and with them.
+    tiers: [Vec<Supply>; 2],
     pub(crate) idle: Supply,
     pub(crate) pattern: Pattern,
     /// Each of the case's buses' place in `buses`, by row and by ID.
@@ -146,6 +150,7 @@ impl Transmission {
         let ids = case.buses.iter().map(|bus| bus.id).zip(&numbers);
         let mut grid = Self {
             ported: Vec::new(),
+            tiers: Default::default(),
             groups: groups
                 .map(|group| Branches::new(group, spare, &pattern))
                 .collect(),
@@ -160,11 +165,14 @@ impl Transmission {
             supplies,
             pattern,
         };
-        let ported = grid
+        let tiers = grid
             .supplies
             .iter()
-            .map(|it| it.with_port(grid.port(it.owner)));
-        grid.ported = ported.collect();
+            .filter_map(|it| it.tiers(&grid.case.generators));
+        let tiers = Vec::from_iter(tiers.flatten());
+        let [ported, ported_tiers] = [&grid.supplies, &tiers]
+            .map(|all| Vec::from_iter(all.iter().map(|it| it.with_port(grid.port(it.owner)))));
+        (grid.ported, grid.tiers) = (ported, [tiers, ported_tiers]);
         Ok(grid)
     }
 
@@ -175,6 +183,11 @@ impl Transmission {
     /// The bus with this number in the case, unless it is missing or isolated.
     pub fn bus(&self, id: u64) -> Option<Bus> {
         self.by_id.get(&id).copied().map(Bus)
+    }
+
+    /// Its number in the case.
+    pub fn number(&self, bus: Bus) -> u64 {
+        self.buses[bus.0].id
     }
 
     /// Its row in the case, from 0.
@@ -191,6 +204,14 @@ impl Transmission {
                 .iter()
                 .map(|it| it.is_some_and(|bus| islands[bus].is_some())),
         )
+    }
+
+    /// Whether the generator in this row is in service, and not out.
+    pub fn runs(&self, row: usize, outlook: &Outlook) -> bool {
+        let unit = &self.case.generators[row];
+        unit.in_service
+            && self.numbers[unit.bus].is_some()
+            && !outlook.generators_out.contains(&row)
     }
 
     pub fn is_large(&self) -> bool {
@@ -221,13 +242,13 @@ impl Transmission {
     }
 
     /// The dearest marginal cost of any generator at the output that the whole load would need.
-    pub(crate) fn dearest_mwh(&self) -> f64 {
-        self.offers().map(|it| it.1).fold(0.0, f64::max)
+    pub(crate) fn dearest_mwh(&self, outlooks: &[Conditions]) -> f64 {
+        self.offers(outlooks).map(|it| it.1).fold(0.0, f64::max)
     }
 
     /// The same, but for a small reserve.
-    pub(crate) fn ordinary_mwh(&self) -> f64 {
-        let mut offers: Vec<_> = self.offers().filter(|it| it.1 > 0.0).collect();
+    pub(crate) fn ordinary_mwh(&self, outlooks: &[Conditions]) -> f64 {
+        let mut offers: Vec<_> = self.offers(outlooks).filter(|it| it.1 > 0.0).collect();
         offers.sort_by(|a, b| b.1.total_cmp(&a.1));
         let mut reserve = RESERVE_SHARE * offers.iter().map(|it| it.0).sum::<f64>();
         let dearest = offers.into_iter().find(|(mw, _)| {
@@ -238,12 +259,14 @@ impl Transmission {
     }
 
     /// Each supply's range and marginal cost, as far as the whole load would need it.
-    fn offers(&self) -> impl Iterator<Item = (f64, f64)> {
+    fn offers(&self, outlooks: &[Conditions]) -> impl Iterator<Item = (f64, f64)> {
         let load: f64 = self.buses.iter().map(|bus| bus.load.re.abs()).sum();
         self.supplies
             .iter()
-            .map(move |Supply { limits, cost, .. }| {
-                let price = cost[1].abs() + 2.0 * cost[2] * limits[1].min(load);
+            .map(move |supply @ Supply { limits, cost, .. }| {
+                let bids = outlooks.iter().filter_map(|it| it.bid(supply.plant()?));
+                let price = (bids.map(Bid::dearest).reduce(f64::max))
+                    .unwrap_or_else(|| cost[1].abs() + 2.0 * cost[2] * limits[1].min(load));
                 ((limits[1] - limits[0]).min(load), price)
             })
     }
@@ -260,12 +283,12 @@ impl Transmission {
     }
 
     pub(crate) fn running(&self, outlook: &Conditions) -> impl Iterator<Item = &Supply> {
-        let all = if outlook.watch.is_some() {
-            &self.ported
-        } else {
-            &self.supplies
+        let (own, tiers) = match outlook.watch {
+            Some(_) => (&self.ported, &self.tiers[1]),
+            None => (&self.supplies, &self.tiers[0]),
         };
-        all.iter().filter(|supply| match &supply.owner {
+        let all = own.iter().chain(tiers).filter(|it| it.suits(outlook));
+        all.filter(|supply| match &supply.owner {
             Owner::Generator(row) | Owner::Curve(row) => !outlook.generators_out.contains(row),
             Owner::DcLine(row, way) => {
                 let is_closed = way.is_some() && outlook.dc_ways_closed.get(*row) == way.as_ref();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use grid::matpower::Case;
 
-use super::Bus;
 use super::supply::{Way, range};
+use super::{Bid, Bus};
 use crate::margin::Margins;
 use crate::secure::Watch;
 
@@ -20,6 +20,8 @@ pub struct Outlook {
     /// By generator's row: its least and most MW, in place of the case's. Each is from 0, or a
     /// negative `Pmin`, to `Pmax`.
     pub outputs: Vec<Option<[f64; 2]>>,
+    /// By generator's row: its plan and prices, in place of the case's cost of its P.
+    pub bids: Vec<Option<Bid>>,
     pub branches_out: Vec<usize>,
     pub generators_out: Vec<usize>,
     pub dc_lines_out: Vec<usize>,
@@ -33,6 +35,7 @@ impl Outlook {
             load,
             loads: Vec::new(),
             outputs: Vec::new(),
+            bids: Vec::new(),
             branches_out: Vec::new(),
             generators_out: Vec::new(),
             dc_lines_out: Vec::new(),
@@ -66,6 +69,7 @@ pub struct Conditions<'a> {
     outlook: Cow<'a, Outlook>,
     /// The mean of the buses' scales.
     level: f64,
+    pub(super) worth_of_plans: f64,
     pub dc_ways_closed: Vec<Way>,
     /// If there are contingencies.
     pub watch: Option<Arc<Watch>>,
@@ -82,6 +86,7 @@ impl Conditions<'_> {
             && self.generators_out == other.generators_out
             && self.dc_lines_out == other.dc_lines_out
             && (self.outputs.iter().map(can_give)).eq(other.outputs.iter().map(can_give))
+            && (self.bids.iter().map(Option::is_some)).eq(other.bids.iter().map(Option::is_some))
     }
 
     /// Of these, the nearest in load that has the same equipment.
@@ -115,6 +120,7 @@ impl Conditions<'_> {
         Conditions {
             outlook: Cow::Owned(Outlook::clone(self)),
             level: self.level,
+            worth_of_plans: self.worth_of_plans,
             dc_ways_closed: self.dc_ways_closed.clone(),
             margins: self.margins.clone(),
             watch: None,
@@ -128,6 +134,7 @@ impl<'a> From<&'a Outlook> for Conditions<'a> {
         Self {
             outlook: Cow::Borrowed(outlook),
             level: (0..rows).map(|row| outlook.load_scale(row)).sum::<f64>() / rows as f64,
+            worth_of_plans: outlook.worth_of_plans(),
             dc_ways_closed: Vec::new(),
             margins: Margins::default(),
             watch: None,

@@ -8,8 +8,9 @@
 use grid::Complex;
 use grid::matpower::{Cost, DcLine, Generator};
 
-use super::Outlook;
+use super::bid::Tier;
 use super::cost::pieces;
+use super::{Conditions, Outlook};
 use crate::lanes::along;
 
 /// Stands in for a limit that is infinite.
@@ -25,6 +26,8 @@ pub struct Supply {
     pub limits: [f64; 2],
     /// If it is a piece of a generator's P, the outputs between which it fills.
     span: Option<[f64; 2]>,
+    /// If it runs only where its generator has a [bid](super::Bid), which then sets its span and its cost.
+    tier: Option<Tier>,
     /// The cost of an hour, from the constant upwards.
     pub cost: [f64; 3],
 }
@@ -162,6 +165,7 @@ impl Supply {
             feeds: vec![Feed { bus, power }],
             limits: [-1.0, 1.0],
             span: None,
+            tier: None,
             cost: [0.0; 3],
         }
     }
@@ -190,7 +194,43 @@ impl Supply {
             return self.limits;
         };
         let forecast = outlook.forecast_range(row).and_then(range);
-        forecast.map_or(self.limits, |range| part_within(span, range))
+        match self.tier.zip(outlook.bid(row)) {
+            Some((tier, bid)) => part_within(bid.span(tier), forecast.unwrap_or(self.limits)),
+            None => forecast.map_or(self.limits, |range| part_within(span, range)),
+        }
+    }
+
+    pub fn cost_in(&self, outlook: &Conditions) -> [f64; 3] {
+        let bid = self.plant().and_then(|row| outlook.bid(row));
+        (self.tier.zip(bid)).map_or(self.cost, |(tier, bid)| {
+            bid.terms(tier, outlook.worth_of_plans)
+        })
+    }
+
+    /// Its generator's row, if it is a piece of that one's P.
+    pub fn plant(&self) -> Option<usize> {
+        match self.owner {
+            Owner::Generator(row) if self.span.is_some() => Some(row),
+            _ => None,
+        }
+    }
+
+    /// Whether it is of the kind that its generator's bid, or lack of one, calls for.
+    pub fn suits(&self, outlook: &Outlook) -> bool {
+        self.plant().and_then(|row| outlook.bid(row)).is_some() == self.tier.is_some()
+    }
+
+    /// If it is the first piece of a generator's P, the two that stand for them all under a bid.
+    pub fn tiers(&self, generators: &[Generator]) -> Option<[Self; 2]> {
+        let unit = &generators[self
+            .plant()
+            .filter(|_| self.span.is_some_and(|it| it[0].is_infinite()))?];
+        let limits = range([unit.p_min, unit.p_max])?;
+        Some([Tier::Below, Tier::Above].map(|tier| Self {
+            limits,
+            tier: Some(tier),
+            ..self.clone()
+        }))
     }
 
     pub fn buses_joined(&self) -> Option<(usize, usize)> {
@@ -218,6 +258,7 @@ impl Supply {
             feeds: feeds.to_vec(),
             limits,
             span: None,
+            tier: None,
             cost,
         };
         Ok(pieces(cost, range)?.into_iter().map(supply).collect())

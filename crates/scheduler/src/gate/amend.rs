@@ -59,6 +59,7 @@ pub fn amended(
         shortages: found.shortages.clone(),
         voltage_shortages: found.voltage_shortages.clone(),
         unheeded: found.unheeded.clone(),
+        missed_orders: inputs.missed_orders(now.cycle.start, &parts),
         stored_energy_spent: found.stored_energy_spent,
         security: security.studied(),
         ..Findings::new(ending, found.penalty, &violations)
@@ -67,7 +68,12 @@ pub fn amended(
         costs: schedule.header().costs.with(findings.totals),
         ..schedule.header().clone()
     };
-    let grid = listings::join(&listed.lists, &violations, &security);
+    let grid = listings::join(
+        &listed.lists,
+        &violations,
+        &security,
+        &listed.desk.unwrap_or_default(),
+    );
     Ok(Schedule::with_grid(header, parts, grid, findings))
 }
 

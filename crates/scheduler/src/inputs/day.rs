@@ -8,9 +8,9 @@ use grid::matpower::Part;
 use jiff::Timestamp;
 use optimiser::{Outlook, Ramp, Role, Rules};
 
-use super::Inputs;
 use super::profiles::LOAD;
 use super::units::{output_range, stated_ramp_mw};
+use super::{Inputs, market};
 use crate::earlier::Earlier;
 
 impl Inputs {
@@ -40,13 +40,42 @@ impl Inputs {
                 outputs: outputs
                     .map(|(plant, unit)| Some(output_range(unit, (*plant)?.map(now))))
                     .collect(),
+                bids: Vec::new(),
                 branches_out: out(Part::Branches),
                 generators_out: out(Part::Generators),
                 dc_lines_out: out(Part::DcLines),
                 unsupplied: Vec::new(),
             }
         };
-        Ok((0..periods).map(outlook).collect())
+        let mut outlooks = Vec::from_iter((0..periods).map(outlook));
+        self.add_bids(start, &mut outlooks)?;
+        Ok(outlooks)
+    }
+
+    fn add_bids(&self, start: Timestamp, outlooks: &mut [Outlook]) -> grid::Result<()> {
+        let (case, periods) = (self.grid.case(), outlooks.len());
+        for (unit, plan) in self
+            .units
+            .iter()
+            .filter_map(|it| Some((it, it.market.as_ref()?)))
+        {
+            let (row, has_floor) = (unit.named.row, unit.profiles[0].is_some());
+            for (outlook, terms) in outlooks.iter_mut().zip(plan.terms(self, start, periods)?) {
+                let range = outlook.output_range(case, row);
+                let (bid, range) = market::bid(&case.generators[row], has_floor, range, terms);
+                outlook.bids.resize(case.generators.len(), None);
+                outlook.bids[row] = Some(bid);
+                match range {
+                    None if outlook.generators_out.contains(&row) => {}
+                    None => outlook.generators_out.push(row),
+                    Some(_) => {
+                        outlook.outputs.resize(case.generators.len(), None);
+                        outlook.outputs[row] = range;
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Takes what the last published schedule leaves.
@@ -113,13 +142,18 @@ impl Inputs {
                 .filter(|it| it.named.part == Part::Generators && it.named.row == row);
             !generator.in_service || own.any(|it| it.overlaps(&span))
         };
+        let unit = self.units.iter().find(|it| it.named.row == row);
+        // Its plan may have had it on its way up or down.
+        let may_be_under =
+            resting > 0.0 && unit.is_some_and(|it| it.market.is_some() && it.profiles[0].is_none());
+        let published = published.map(|mw| if may_be_under { mw.max(resting) } else { mw });
         if let Some((_, mw)) = metered.filter(|it| !is_out(it.0..start)) {
             // No ramp limits the way between standstill and `Pmin`.
-            let is_on_that_way = resting > 0.0 && mw < resting && is_out(before..start + PERIOD);
+            let is_on_that_way =
+                resting > 0.0 && mw < resting && (may_be_under || is_out(before..start + PERIOD));
             return Some(if is_on_that_way { resting } else { mw });
         }
         // Only one that was out is published under its least, and that outage may be unlisted by now.
-        let unit = self.units.iter().find(|it| it.named.row == row);
         let shares = [0, 1].map(|end| {
             let at = |time| Some(self.series(unit?.profiles[end].as_ref()?, time, 1).ok()??[0]);
             at(before).or_else(|| at(start))

@@ -9,7 +9,7 @@ use grid::table::Table;
 
 use super::rows::Catalogue;
 use super::{CONTINGENCIES, INTERFACES, LOADS, METER, OUTAGES, UNITS};
-use super::{INTERFACE_COLUMNS, contingencies, outages, profiles, units};
+use super::{INTERFACE_COLUMNS, contingencies, market, outages, profiles, units};
 
 /// Each list, with the columns that it must have and those that it may.
 const LISTS: [(&str, &[&str], &[&str]); 6] = [
@@ -29,10 +29,13 @@ pub fn find<'f>(
 ) -> BTreeMap<&'static str, String> {
     let refusal = |(name, required, optional)| {
         let bytes = bytes(name)?;
-        let checked = Table::parse_list(name, bytes, required, optional).and_then(|_| match name {
-            METER => units::check_meter(bytes, case, catalogue),
-            _ => Ok(()),
-        });
+        let of_plans: &[&str] = if name == UNITS { &market::COLUMNS } else { &[] };
+        let optional = [optional, of_plans].concat();
+        let checked =
+            Table::parse_list(name, bytes, required, &optional).and_then(|_| match name {
+                METER => units::check_meter(bytes, case, catalogue),
+                _ => Ok(()),
+            });
         Some((name, checked.err()?.to_string()))
     };
     LISTS.into_iter().filter_map(refusal).collect()

@@ -1,11 +1,13 @@
-//! The scheduler's input files: its grid, where areas connect, forecasts, generators, outages and contingencies.
+//! The scheduler's input files: its grid, where areas connect, forecasts, generators, outages, contingencies and orders.
 
 mod contingencies;
 mod day;
 mod dropped;
 mod folder;
 mod lower;
+mod market;
 mod misread;
+mod orders;
 mod origins;
 mod outages;
 mod profiles;
@@ -48,8 +50,9 @@ const LOADS: &str = "loads.csv";
 const UNITS: &str = "units.csv";
 const METER: &str = "meter.csv";
 const CONTINGENCIES: &str = "contingencies.csv";
+const ORDERS: &str = "orders.csv";
 /// Every input file. All but the first two are optional.
-pub const FILES: [&str; 8] = [
+pub const FILES: [&str; 9] = [
     CASE,
     INTERFACES,
     PROFILES,
@@ -58,6 +61,7 @@ pub const FILES: [&str; 8] = [
     UNITS,
     METER,
     CONTINGENCIES,
+    ORDERS,
 ];
 /// The lists that name the case's rows, and what a row of each is.
 pub(crate) const LISTS: [(&str, &str); 4] = [
@@ -82,7 +86,10 @@ pub struct Inputs {
     meter: Vec<Reading>,
     /// By list, why a new one like it is refused.
     misread: BTreeMap<&'static str, String>,
+    /// Why no unit has its plan. Only a file that 0.5.0 took, which read no plans, can be in force so.
+    unread_plans: Option<String>,
     contingencies: Contingencies,
+    orders: orders::Orders,
 }
 
 impl Inputs {
@@ -239,7 +246,8 @@ impl Inputs {
             bytes.map_or_else(|| Ok(T::default()), parse)
         }
         let (case, profiles) = (grid.case(), forecast.as_deref());
-        Ok(Self {
+        let mut inputs = Self {
+            unread_plans: None,
             interfaces: any(bytes(INTERFACES), |it| interfaces(it, &grid))?,
             outages: any(bytes(OUTAGES), |it| outages::parse(it, &catalogue))?,
             loads: any(bytes(LOADS), |it| profiles::loads(it, case, profiles))?,
@@ -251,11 +259,18 @@ impl Inputs {
             contingencies: any(bytes(CONTINGENCIES), |it| {
                 Contingencies::parse(it, case, &catalogue)
             })?,
+            orders: any(bytes(ORDERS), orders::parse)?,
             former_sites: Default::default(),
-            grid,
+            grid: grid.clone(),
             catalogue,
-            forecast,
-        })
+            forecast: forecast.clone(),
+        };
+        let plans = bytes(UNITS).map(|it| units::add_plans(&mut inputs.units, it, case, profiles));
+        if let Some(Err(error)) = plans {
+            inputs.misread.insert(UNITS, error.to_string());
+            inputs.unread_plans = Some(error.to_string());
+        }
+        Ok(inputs)
     }
 }
 

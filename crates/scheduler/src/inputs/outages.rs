@@ -40,16 +40,22 @@ impl Outage {
 pub fn parse(bytes: &[u8], catalogue: &Catalogue) -> grid::Result<Vec<Outage>> {
     let outage = |row: Row| {
         let named = catalogue.in_cell(rows::part(row)?.1, row, "row")?;
-        let time = |column, open| match row.text(column) {
-            "" => Ok(open),
-            _ => row.time(column),
-        };
-        let during = time("from", Timestamp::MIN)?..time("until", Timestamp::MAX)?;
-        if during.is_empty() {
-            return Err(row.bad_cell("until", "but must be after from"));
-        }
+        let during = span(row)?;
         Ok(Outage { named, during })
     };
     let table = rows::table_of_elements(OUTAGES, bytes, &COLUMNS)?;
     table.rows().map(outage).collect()
+}
+
+/// A row's `from` and `until`. An empty one is open.
+pub fn span(row: Row) -> grid::Result<Range<Timestamp>> {
+    let time = |column, open| match row.text(column) {
+        "" => Ok(open),
+        _ => row.time(column),
+    };
+    let during = time("from", Timestamp::MIN)?..time("until", Timestamp::MAX)?;
+    match during.is_empty() {
+        true => Err(row.bad_cell("until", "but must be after from")),
+        false => Ok(during),
+    }
 }

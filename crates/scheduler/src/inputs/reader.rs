@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use protocol::calls::MAX_MESSAGE_BYTES;
 
 use super::profiles::LOAD;
-use super::{CASE, INTERFACES, Inputs, LOADS, PROFILES, UNITS};
+use super::{CASE, INTERFACES, Inputs, LOADS, ORDERS, PROFILES, UNITS};
 use crate::alarms::{Alarm, some_of};
 
 /// The files that change together go to the registry in one message.
@@ -26,6 +26,9 @@ pub struct InputReader {
 
 impl InputReader {
     fn check_kept(&self, before: &Inputs, inputs: &Inputs) -> Result<(), String> {
+        if let (None, Some(cause)) = (&before.unread_plans, &inputs.unread_plans) {
+            return Err(cause.clone());
+        }
         let is_lost = |area: &&String| {
             inputs.bus(area).is_none() && self.areas.as_ref().is_none_or(|it| it.contains(*area))
         };
@@ -49,6 +52,15 @@ impl InputReader {
         inputs.check_ramps_kept(before, self.start)
     }
 
+    fn check_ordered(&self, inputs: &Inputs) -> Result<(), String> {
+        let unlisted = Vec::from_iter(inputs.ordered_but_unlisted(self.start));
+        some_of(unlisted.into_iter()).map_or(Ok(()), |names| {
+            Err(format!(
+                "{ORDERS}: it has orders for {names}, which {INTERFACES} doesn't list"
+            ))
+        })
+    }
+
     /// Each way in which these inputs may give a schedule that looks better than it is, or none.
     pub fn doubts(&self, inputs: &Inputs) -> Vec<Alarm> {
         let misread = inputs
@@ -70,6 +82,9 @@ impl InputReader {
         }
         if let Err(text) = inputs.check_shares(self.start) {
             alarms.push(Alarm::notice("shares", text));
+        }
+        if let Err(text) = self.check_ordered(inputs) {
+            alarms.push(Alarm::notice("orders", text));
         }
         let Some(areas) = &self.areas else {
             return alarms;
@@ -105,6 +120,7 @@ impl Reader for InputReader {
         inputs.misread.get(name).cloned().map_or(Ok(()), Err)?;
         match name {
             PROFILES => shares(inputs),
+            ORDERS => self.check_ordered(inputs),
             UNITS | LOADS if before.map(shares) != Some(shares(inputs)) => shares(inputs),
             _ => Ok(()),
         }

@@ -15,7 +15,7 @@ const LEAST_SHARE: f64 = -0.05;
 const MOST_FACTOR: f64 = 10.0;
 
 impl Inputs {
-    /// Refuses a profile that is in percent or MW in any row from `start` on.
+    /// Refuses a profile that is in percent or MW, or unfit for a price, in any row from `start` on.
     pub(super) fn check_shares(&self, start: Timestamp) -> Result<(), String> {
         let Some(forecast) = &self.forecast else {
             return Ok(());
@@ -32,7 +32,7 @@ impl Inputs {
                 ));
             }
         }
-        Ok(())
+        self.check_prices(start)
     }
 
     fn plants_ranges(&self) -> impl Iterator<Item = (&str, [f64; 2], &str)> {
@@ -44,10 +44,12 @@ impl Inputs {
             } else {
                 LEAST_SHARE
             };
-            let each = unit.profiles.iter().zip([drawing, of_limit]);
+            let plan = unit.market.as_ref().map(|it| &it.plan);
+            let names = unit.profiles.iter().map(Option::as_ref).chain([plan]);
+            let each = names.zip([drawing, of_limit, of_limit]);
             each.filter_map(|(name, least)| {
                 Some((
-                    name.as_deref()?,
+                    name?.as_str(),
                     [least, MOST_SHARE],
                     "but is a share of Pmax",
                 ))

@@ -7,6 +7,7 @@ use grid::table::{Row, Table};
 use grid::{Error, Forecast, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
+use super::market::{self, Market};
 use super::rows::{Catalogue, Mention, Named};
 use super::{METER, UNITS, profiles};
 
@@ -27,6 +28,7 @@ pub struct Unit {
     pub profiles: [Option<String>; 2],
     pub ramp_mw: Option<f64>,
     pub response: f64,
+    pub market: Option<Market>,
 }
 
 #[derive(Clone)]
@@ -41,7 +43,10 @@ impl Unit {
         Mention {
             named: &self.named,
             about: String::new(),
-            says: format!("{:?}", (&self.profiles, self.ramp_mw, self.response)),
+            says: format!(
+                "{:?}",
+                (&self.profiles, self.ramp_mw, self.response, &self.market)
+            ),
             until: Timestamp::MAX,
         }
     }
@@ -119,10 +124,31 @@ pub fn parse(
             profiles: [profile(floor)?, profile(limit)?],
             ramp_mw: size(ramp)?,
             response: size(response)?.unwrap_or(0.0),
+            market: None,
             named,
         })
     };
     table.rows().map(unit).collect()
+}
+
+/// Gives the units that were read from these bytes their plans, or none of them.
+pub fn add_plans(
+    units: &mut [Unit],
+    bytes: &[u8],
+    case: &Case,
+    forecast: Option<&Forecast>,
+) -> grid::Result<()> {
+    let table = Table::parse(UNITS, bytes, &["generator"])?;
+    table.check_distinct(&market::COLUMNS)?;
+    let each = table.rows().zip(&*units);
+    let each =
+        each.map(|(row, unit)| Market::in_row(row, &case.generators[unit.named.row], forecast));
+    let all = each.collect::<grid::Result<Vec<_>>>()?;
+    units
+        .iter_mut()
+        .zip(all)
+        .for_each(|(unit, market)| unit.market = market);
+    Ok(())
 }
 
 /// Any of the [`COLUMNS`] may be left out, so a misspelt one would lift its limits.
@@ -130,6 +156,7 @@ fn check_header(table: &Table) -> grid::Result<()> {
     table.check_distinct(&COLUMNS)?;
     let known = COLUMNS
         .iter()
+        .chain(&market::COLUMNS)
         .chain(&["generator"])
         .filter_map(|it| table.column(it));
     let other = (0..table.names().len()).find(|at| !known.clone().any(|it| it == *at));

@@ -98,7 +98,7 @@ fn a_supply_range_is_kept_or_its_breach_is_named_and_never_costs_the_schedule() 
             let is_within = (low - ROUNDING_PU..high + ROUNDING_PU).contains(&voltage);
             assert_eq!(part.basis.version().is_some(), is_within, "{ranges:?}");
         }
-        let alarms = schedule(&inputs, &frozen, plan.parts, &plan.outcome).alarms();
+        let alarms = schedule(&inputs, &frozen, &plan).alarms();
         assert_eq!(alarms.is_empty(), is_kept, "{ranges:?}: {alarms:?}");
     }
 }
@@ -130,7 +130,7 @@ fn of_two_supplies_that_clash_on_a_bus_or_across_a_short_line_one_is_kept() {
 
 fn scheduled(inputs: &Inputs, frozen: &Frozen, sets: &Sets) -> (Plan, Vec<Violation>) {
     let plan = first_plan(inputs, frozen, sets, Haste::None).unwrap();
-    let schedule = schedule(inputs, frozen, plan.parts.clone(), &plan.outcome);
+    let schedule = schedule(inputs, frozen, &plan);
     let listed = listings::decode(schedule.grid().unwrap()).unwrap();
     (plan, listed.violations.unwrap())
 }
@@ -191,7 +191,7 @@ fn a_schedule_too_large_for_the_registry_leaves_its_outputs_and_guards_to_the_ne
     let (mut plan, _) = scheduled(&inputs, &frozen, &sets);
     plan.outcome.security.names = vec!["x".repeat(MOST_GRID_BYTES)];
     plan.outcome.security.carried = vec![1, 2, 3];
-    let whole = schedule(&inputs, &frozen, plan.parts, &plan.outcome);
+    let whole = schedule(&inputs, &frozen, &plan);
     let bytes = lightened(&whole).unwrap().encode();
     let stored = Schedule::decode(&bytes).unwrap();
     assert!(bytes.len() < 10_000 && stored.id() == whole.id());
@@ -218,7 +218,7 @@ fn a_day_with_no_contingencies_has_a_stopgap_that_states_its_violation() {
         &|| Haste::Overdue,
     )
     .unwrap();
-    let schedule = schedule(&inputs, &frozen, plan.parts, &plan.outcome);
+    let schedule = schedule(&inputs, &frozen, &plan);
     assert_eq!(schedule.parts()[0].basis, frozen.areas["a"].basis);
     assert!(schedule.header().costs.overload_mw >= 2.0);
     assert!(schedule.alarms()[1].starts_with("is unproven"));
@@ -233,7 +233,7 @@ fn an_unlisted_area_counts_as_unserved() {
     };
     frozen.areas.insert("stray".into(), stray);
     let plan = first_plan(&inputs, &frozen, &sets, Haste::None).unwrap();
-    let schedule = schedule(&inputs, &frozen, plan.parts, &plan.outcome);
+    let schedule = schedule(&inputs, &frozen, &plan);
     let reasons = [0, 1].map(|at| schedule.parts()[at].basis.reason());
     assert_eq!(reasons, [None, Some(FallbackReason::Unlisted)]);
     assert_eq!(schedule.header().costs.overload_mw, 40.0);
@@ -250,7 +250,7 @@ fn an_avoidable_overload_is_left_only_when_time_is_spent_and_is_marked_unproven(
     for mw in [0.5, 2.0] {
         let (inputs, frozen, sets) = congested_by(mw);
         let spent = first_plan(&inputs, &frozen, &sets, Haste::Spent).unwrap();
-        let schedule = schedule(&inputs, &frozen, spent.parts, &spent.outcome);
+        let schedule = schedule(&inputs, &frozen, &spent);
         assert_eq!(schedule.parts()[0].basis, frozen.areas["a"].basis);
         // So little as the first can be mended with no step at all.
         if mw > 1.0 || !schedule.alarms().is_empty() {
@@ -282,7 +282,7 @@ fn a_failed_solve_costs_the_doubtful_area_its_summary_and_only_then_the_rest() {
             outcome
         };
         let Plan { parts, .. } =
-            plan_by(&inputs, &frozen, &sets, (&solve, None), &|| haste).ok()?;
+            plan_by(&inputs, &frozen, &sets, (&solve, None), (1, &|| haste)).ok()?;
         let unusable = Basis::Fallback(FallbackReason::Unusable);
         Some([0, 1].map(|at| parts[at].basis == unusable))
     };
@@ -305,7 +305,7 @@ pub fn with_no_areas(files: &[(&str, &str)], periods: u32) -> (Inputs, (Schedule
     .unwrap();
     (frozen.areas, frozen.cycle.periods) = (Default::default(), periods);
     let plan = first_plan(&inputs, &frozen, &sets, Haste::None).unwrap();
-    let schedule = schedule(&inputs, &frozen, plan.parts, &plan.outcome);
+    let schedule = schedule(&inputs, &frozen, &plan);
     (inputs, (schedule, plan.outcome))
 }
 
@@ -418,9 +418,13 @@ fn a_supply_is_taken_back_once_those_that_it_clashed_with_have_gone_and_the_day_
     };
     let probe: Probe =
         &|outlooks, areas, haste| probe(&inputs.grid, &rules, outlooks, areas, 1, haste);
-    let plan = plan_by(&inputs, &frozen, &sets, (&solve, Some(probe)), &|| {
-        Haste::None
-    })
+    let plan = plan_by(
+        &inputs,
+        &frozen,
+        &sets,
+        (&solve, Some(probe)),
+        (1, &|| Haste::None),
+    )
     .unwrap();
     let held = Vec::from_iter(
         plan.parts
@@ -455,7 +459,7 @@ fn an_area_whose_summary_states_no_miss_gets_room_by_what_it_declared() {
                 );
             }
             let (plan, violations) = scheduled(&inputs, &frozen, &sets);
-            let alarms = schedule(&inputs, &frozen, plan.parts, &plan.outcome).alarms();
+            let alarms = schedule(&inputs, &frozen, &plan).alarms();
             assert!(violations.is_empty());
             assert_eq!(
                 alarms.iter().any(|it| it.starts_with("lacks room")),

@@ -68,7 +68,7 @@ pub fn run(folder: &Path, threads: usize) -> anyhow::Result<String> {
         let (earlier, leads) = (earlier.unwrap_or_default(), Leads::default());
         let past = (&earlier, &leads.at_leisure());
         let plan = plan::plan(inputs, frozen, &sets, past, threads, &|| Haste::None, None)?;
-        let schedule = plan::schedule(inputs, frozen, plan.parts, &plan.outcome);
+        let schedule = plan::schedule(inputs, frozen, &plan);
         outputs::write(&folder.join(name), &schedule)?;
         reactive::write(&folder.join(name), inputs, &schedule, threads, &|| {
             Haste::None

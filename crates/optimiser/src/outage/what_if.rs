@@ -1,0 +1,132 @@
+//! Power flows that start from a period's dispatch: with everything on its plan, or with one area moved.
+
+use grid::Complex;
+
+use super::{Point, Topology, Trial, newton};
+use crate::{Bus, Contingency, GridState, Outlook, Transmission};
+
+/// A change too large for Newton's method is made in this many stages.
+const STAGES: usize = 8;
+/// Smaller overloads are rounding, in MVA.
+const ROUNDING_MVA: f64 = 0.01;
+const NUDGE_MW: f64 = 1.0;
+
+/// One period of a schedule. Generators keep its voltages, and DC lines its transfers.
+#[derive(Clone, Copy)]
+pub struct WhatIf<'a> {
+    pub grid: &'a Transmission,
+    /// As in the [rules](crate::Rules::responses).
+    pub responses: &'a [f64],
+    pub outlook: &'a Outlook,
+    pub state: &'a GridState,
+}
+
+type Solution = (Vec<Complex>, f64);
+
+impl WhatIf<'_> {
+    /// Each branch that would pass its rating, by row and with its MVA, if every generator that has
+    /// a plan kept to it and the areas drew this much more. `None` if no power flow was found.
+    pub fn overloads_on_plan(self, more: &[(Bus, Complex)]) -> Option<Vec<(usize, f64)>> {
+        let mut all = Vec::new();
+        for island in &self.islands(&Contingency::default()) {
+            let mut point = self.point(island);
+            let areas = more.iter().map(|it| (it.0.0, it.1));
+            let mut drawn = Vec::from_iter(areas.filter(|it| island.is_live[it.0]));
+            drawn.extend(point.running().filter_map(|(row, unit)| {
+                let less = unit.output.re - self.outlook.bid(row)?.plan_mw;
+                Some((unit.bus, less.into()))
+            }));
+            self.balance_by_unplanned(&mut point, &mut drawn);
+            let solution =
+                in_stages(&point, &drawn, 1).or_else(|| in_stages(&point, &drawn, STAGES))?;
+            for (place, branch) in self.grid.branches.iter().enumerate() {
+                let mva = loading_mva(&point, place, &solution);
+                if branch.rating.is_some_and(|it| mva > it + ROUNDING_MVA) {
+                    all.push((branch.row, mva));
+                }
+            }
+        }
+        all.sort_by_key(|it| it.0);
+        Some(all)
+    }
+
+    /// The MVA that a branch gains for each MW more that is drawn at a bus, after any contingency.
+    pub fn share(self, bus: Bus, branch: usize, after: Option<&Contingency>) -> Option<f64> {
+        let islands = self.islands(after.unwrap_or(&Contingency::default()));
+        let island = islands.iter().find(|it| it.is_live[bus.0])?;
+        let place = self.grid.branches.iter().position(|it| it.row == branch)?;
+        let point = self.point(island);
+        let loading = |mw: f64| {
+            let mut trial = point.trial(0);
+            trial.drawn.push((bus.0, mw.into()));
+            let solution = newton::solve(&point, &trial, |_| Complex::ZERO, 0.0)?;
+            Some(loading_mva(&point, place, &solution))
+        };
+        Some((loading(NUDGE_MW)? - loading(-NUDGE_MW)?) / (2.0 * NUDGE_MW))
+    }
+
+    fn islands(self, contingency: &Contingency) -> Vec<Topology> {
+        let islands = self.grid.islands(&self.outlook.into());
+        let is_fed = Vec::from_iter(islands.iter().map(Option::is_some));
+        let (out, list) = (
+            &self.outlook.branches_out,
+            std::slice::from_ref(contingency),
+        );
+        Topology::of_islands(self.grid, out, &is_fed, list)
+    }
+
+    fn point<'p>(&'p self, island: &'p Topology) -> Point<'p> {
+        Point::new(
+            (self.grid, island),
+            self.outlook,
+            self.responses,
+            self.state,
+        )
+    }
+
+    /// Generators with no plan make up for what is drawn, as far as they can. If that is enough, they
+    /// also take the change in losses. Otherwise all share the rest, as after a contingency.
+    fn balance_by_unplanned(self, point: &mut Point, drawn: &mut Vec<(usize, Complex)>) {
+        let wanted: f64 = drawn.iter().map(|it| it.1.re).sum();
+        let free = point
+            .running()
+            .filter(|it| self.outlook.bid(it.0).is_none());
+        let free = Vec::from_iter(free.map(|it| *it.1).filter(|it| it.weights[1] > 0.0));
+        let room = |it: &super::Unit| (it.range[usize::from(wanted > 0.0)] - it.output.re).abs();
+        let whole: f64 = free.iter().map(room).sum();
+        let share = (wanted / whole.max(f64::MIN_POSITIVE)).clamp(-1.0, 1.0);
+        drawn.extend(free.iter().map(|it| (it.bus, (-share * room(it)).into())));
+
+        let losses: f64 = point.powers.drawn.iter().map(|it| it.re).sum();
+        let ranges: f64 = free.iter().map(|it| it.range[1] - it.range[0]).sum();
+        if whole >= wanted.abs() && ranges > losses.abs() {
+            for (row, unit) in point.units.iter_mut().enumerate() {
+                if let Some(unit) = unit {
+                    let is_free = self.outlook.bid(row).is_none() && unit.weights[1] > 0.0;
+                    unit.weights =
+                        [f64::from(is_free) * (unit.range[1] - unit.range[0]) / ranges; 2];
+                }
+            }
+        }
+    }
+}
+
+fn in_stages(point: &Point, drawn: &[(usize, Complex)], stages: usize) -> Option<Solution> {
+    let first = (vec![Complex::ZERO; point.voltages.len()], 0.0);
+    (1..=stages).try_fold(first, |(changes, response), stage| {
+        let share = stage as f64 / stages as f64;
+        let trial = Trial {
+            drawn: drawn.iter().map(|it| (it.0, it.1 * share)).collect(),
+            ..point.trial(0)
+        };
+        newton::solve(point, &trial, |bus| changes[bus], response)
+    })
+}
+
+fn loading_mva(point: &Point, place: usize, (changes, _): &Solution) -> f64 {
+    let [first, second] = point.grid.branches[place].buses.map(|bus| changes[bus]);
+    let ends = &point.powers.ends[place];
+    let squares =
+        [ends[0].after(first, second), ends[1].after(second, first)].map(|it| it.norm_sqr());
+    squares[0].max(squares[1]).sqrt()
+}

@@ -1,0 +1,101 @@
+//! A generator's plan for one period, and what leaving it costs.
+//!
+//! Such a generator has two supplies in place of its `gencost`: one up to its plan, and one beyond.
+//! A solve's tolerances are shares of its cost, which on plan would be nothing. So it also counts a
+//! fixed *worth* for each planned MW, which is taken off its outcome at the end.
+
+use grid::PERIOD_HOURS;
+
+use super::{Outlook, Transmission};
+use crate::Outcome;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Bid {
+    /// Within the generator's range in that period.
+    pub plan_mw: f64,
+    /// What a MWh above the plan costs, and one below it. They sum to at least 0.
+    pub price_up: f64,
+    pub price_down: f64,
+    /// Whether it is held to a plan between standstill and `Pmin`. No ramp limits that way.
+    pub is_in_transit: bool,
+}
+
+/// Which side of its plan a supply is.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Tier {
+    Below,
+    Above,
+}
+
+impl Bid {
+    /// For an hour at this output.
+    pub fn cost(&self, mw: f64) -> f64 {
+        let rise = mw - self.plan_mw;
+        rise.max(0.0) * self.price_up + (-rise).max(0.0) * self.price_down
+    }
+
+    pub(crate) fn dearest(&self) -> f64 {
+        self.price_up.abs().max(self.price_down.abs())
+    }
+
+    /// The outputs between which a tier fills.
+    pub(super) fn span(&self, tier: Tier) -> [f64; 2] {
+        match tier {
+            Tier::Below => [f64::NEG_INFINITY, self.plan_mw],
+            Tier::Above => [self.plan_mw, f64::INFINITY],
+        }
+    }
+
+    /// A tier's cost of an hour, from the constant upwards.
+    pub(super) fn terms(&self, tier: Tier, worth: f64) -> [f64; 3] {
+        let fixed = self.price_down * self.plan_mw + worth * self.plan_mw.max(0.0);
+        match tier {
+            Tier::Below => [fixed, -self.price_down, 0.0],
+            Tier::Above => [0.0, self.price_up, 0.0],
+        }
+    }
+}
+
+impl Outlook {
+    /// That of the generator in this row.
+    pub fn bid(&self, row: usize) -> Option<&Bid> {
+        self.bids.get(row)?.as_ref()
+    }
+
+    /// The price of raising the median planned MW, so that a few prohibitive ones loosen no tolerance.
+    pub(crate) fn worth_of_plans(&self) -> f64 {
+        let bids = self.bids.iter().flatten();
+        let mut all = Vec::from_iter(bids.map(|it| (it.price_up.abs(), it.plan_mw.max(0.0))));
+        all.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut left = 0.5 * all.iter().map(|it| it.1).sum::<f64>();
+        let median = all.into_iter().find(|(_, mw)| {
+            left -= mw;
+            left <= 0.0
+        });
+        median.map_or(0.0, |it| it.0)
+    }
+}
+
+impl Outcome {
+    /// With costs in which a generator on its plan costs nothing.
+    pub(crate) fn counted_from_plans(mut self, grid: &Transmission, outlooks: &[Outlook]) -> Self {
+        let of_period = |outlook: &Outlook| {
+            let rows = (0..outlook.bids.len()).filter(|row| grid.runs(*row, outlook));
+            let planned = rows.filter_map(|row| Some(outlook.bid(row)?.plan_mw.max(0.0)));
+            planned.sum::<f64>() * outlook.worth_of_plans()
+        };
+        let (worth, costs) = (
+            PERIOD_HOURS * outlooks.iter().map(of_period).sum::<f64>(),
+            &mut self.costs,
+        );
+        for cost in [
+            &mut costs.cost,
+            &mut costs.cost_on_plan,
+            &mut costs.cost_lower_bound,
+            &mut self.cost_floor,
+        ] {
+            *cost -= worth;
+        }
+        self
+    }
+}

@@ -1,0 +1,180 @@
+use summary::FallbackReason;
+
+use super::*;
+
+const HEADER: &str = "area,from,until,min_mw,max_mw\n";
+
+fn gate(orders: &str, areas: &[Summary]) -> Gate {
+    let files = [
+        ("transmission.m", &*two_buses(&[900.0], 0.0)),
+        ("orders.csv", &format!("{HEADER}{orders}")),
+    ];
+    Gate::new(&files, areas, areas[0].periods.len() as u32)
+}
+
+fn setpoints(report: &Report) -> impl Iterator<Item = f64> {
+    report.areas[0].periods.iter().map(|it| it.setpoint_mw)
+}
+
+#[test]
+fn an_order_holds_in_each_period_that_it_touches_and_in_no_other() {
+    let orders = format!(
+        "a,2027-06-01T18:20:00Z,{},,8\na,{},,12,12",
+        time(2),
+        time(3)
+    );
+    let (schedule, report) = gate(&orders, &[area("a", 4), area("b", 4)]).solve();
+    assert_near(setpoints(&report), &[10.0, 8.0, 10.0, 12.0], 1.1e-3);
+    assert_near(
+        report.areas[1].periods.iter().map(|it| it.setpoint_mw),
+        &[10.0; 4],
+        1e-3,
+    );
+    let bounds = report.areas[0].periods.iter().map(|it| it.order_mw);
+    assert!(bounds.eq([[None; 2], [None, Some(8.0)], [None; 2], [Some(12.0); 2]]));
+    // Orders don't limit the room.
+    assert_near([report.areas[0].periods[3].room_mw[1]], &[1.0], 0.011);
+    assert_eq!(schedule.alarms(), [""; 0]);
+}
+
+/// The manual's example.
+#[test]
+fn an_order_that_outlasts_a_store_is_kept_while_that_lasts() {
+    let (schedule, report) = gate("a,,,,7.5", &[area("a", 4)]).solve();
+    assert_near(setpoints(&report), &[7.5, 7.5, 9.0, 10.0], 0.01);
+    let alarm = "can't keep an order: a is to import at most 7.5 MW, but gets 10.000 at 2027-06-01T18:45:00Z";
+    assert_eq!(schedule.alarms(), [alarm]);
+}
+
+#[test]
+fn an_order_far_outside_the_set_takes_the_area_to_its_edge() {
+    let (schedule, report) = gate("a,,,99999,\nb,,,,-50", &[area("a", 1), area("b", 1)]).solve();
+    assert_near(
+        report.areas.iter().map(|it| it.periods[0].setpoint_mw),
+        &[13.0, 6.0],
+        0.002,
+    );
+    assert!(schedule.alarms()[0].ends_with("It can't keep those of b either"));
+}
+
+#[test]
+fn orders_that_meet_within_a_period_raise_the_alarm_for_it() {
+    let orders = "a,,2027-06-01T18:05:00Z,,9\na,2027-06-01T18:05:00Z,,11,";
+    let (schedule, report) = gate(orders, &[area("a", 2)]).solve();
+    assert_near(setpoints(&report), &[10.0, 11.0], 1.1e-3);
+    assert!(schedule.alarms()[0].ends_with(START));
+}
+
+#[test]
+fn an_area_on_fallback_keeps_that_under_the_alarm_even_in_an_amended_schedule() {
+    let mut gate = gate("a,,,11,", &[area("a", 2)]);
+    let (solved, then) = (gate.solve().0, gate.frozen.clone());
+    gate.frozen.areas.get_mut("a").unwrap().basis = Basis::Fallback(FallbackReason::Withdrawn);
+    let amended = crate::gate::amend::amended(&gate.inputs, &solved, &then, &gate.frozen).unwrap();
+    for schedule in [gate.solve().0, amended] {
+        let it = Report::of(&schedule).unwrap().areas[0].periods[0];
+        assert_eq!(
+            (it.setpoint_mw, it.plan_mw, it.reach_mw),
+            (9.0, None, [0.0; 2])
+        );
+        assert!(
+            schedule
+                .alarms()
+                .iter()
+                .any(|it| it.contains("at least 11 MW, but gets 9.000"))
+        );
+    }
+}
+
+/// Each miss is compared with that of a linear program.
+#[test]
+fn sets_of_every_shape_miss_their_orders_least() {
+    use rand::{Rng, SeedableRng};
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    for seed in 0..8 {
+        let make = [
+            synthetic::summaries::stand_in,
+            synthetic::summaries::with_classes,
+        ][seed % 2];
+        let summary = make("a", 20.0, time(0), 24, seed as u64);
+        let (first, count) = (random.random_range(0..12), random.random_range(1..12));
+        let mw = summary.periods[first].plan[0] + random.random_range(-6.0..6.0);
+        let orders = format!(
+            "a,{},{},{mw},{}",
+            time(first),
+            time(first + count),
+            mw + (seed / 4) as f64
+        );
+        let (schedule, _) = gate(&orders, std::slice::from_ref(&summary)).solve();
+        let (points, bounds) = (&schedule.parts()[0].setpoints, [mw, mw + (seed / 4) as f64]);
+        summary::StoredSummary::open(&summary.encode())
+            .unwrap()
+            .contains(points)
+            .unwrap();
+        let misses = points[first..first + count]
+            .iter()
+            .map(|it| (bounds[0] - it[0]).max(it[0] - bounds[1]));
+        let (missed, least) = (
+            misses.map(|it| it.max(0.0)).sum::<f64>(),
+            least_miss(summary, first..first + count, bounds),
+        );
+        assert!(
+            missed <= 1.05 * least + 1e-3 * count as f64,
+            "{seed}: {missed} for {least}"
+        );
+        assert_eq!(schedule.alarms().is_empty(), least < 1e-4, "{seed}");
+    }
+}
+
+/// It adds a period for each miss, as that one's P, and one for their sum.
+fn least_miss(summary: Summary, ordered: std::ops::Range<usize>, [least, most]: [f64; 2]) -> f64 {
+    let Summary {
+        mut periods,
+        mut links,
+        ..
+    } = summary;
+    let mut spare = area("", 1).periods.remove(0);
+    spare.columns.truncate(2);
+    spare.facets = Facets::from_values(2, vec![-1.0, 0.0, 0.0, 0.0, 1.0, 1.0, 0.0, -1.0, 1.0]);
+    let sum = periods.len() + ordered.len();
+    let mut terms = vec![(sum, 0, -1.0)];
+    for (miss, at) in (periods.len()..).zip(ordered) {
+        for (sign, max) in [(-1.0, -least), (1.0, most)] {
+            links.push(Link {
+                terms: vec![(at, 0, sign), (miss, 0, -1.0)],
+                max,
+            });
+        }
+        terms.push((miss, 0, 1.0));
+    }
+    periods.resize(sum + 1, spare);
+    links.push(Link { terms, max: 0.0 });
+    linear::furthest(&periods, &links, sum, [-1.0, 0.0]).unwrap()[0]
+}
+
+#[test]
+fn unfit_orders_are_refused_by_name() {
+    for (orders, cause) in [
+        ("a,,,,", "needs a min_mw or a max_mw"),
+        (",,,1,", "names no area"),
+        ("a,,,5,4", "must not be under min_mw"),
+        ("a,,,,2e6", "Is it in MW?"),
+        (
+            "a,2027-06-01T19:00:00Z,2027-06-01T18:00:00Z,1,",
+            "must be after from",
+        ),
+        ("a,19:00,,1,", "a time needs the form"),
+        ("a,,,5,\na,2027-06-01T19:00:00Z,,,4", "that of line 2"),
+        ("b,,,1,", "orders for b, which interfaces.csv doesn't list"),
+    ] {
+        let files = [
+            ("transmission.m", &*two_buses(&[900.0], 0.0)),
+            ("orders.csv", &format!("{HEADER}{orders}")),
+        ];
+        let error = read(&files, &[area("a", 1)])
+            .err()
+            .expect(orders)
+            .to_string();
+        assert!(error.contains(cause), "{orders}: {error}");
+    }
+}
