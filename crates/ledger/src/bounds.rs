@@ -27,21 +27,25 @@ pub fn check_summary(summary: &Summary, limits: &Limits) -> Result<(), Refusal> 
         Limits,
         "a summary may have {LINKS_PER_PERIOD} links and {TERMS_PER_PERIOD} terms for each period"
     );
-    let for_plans = Limits::either_way(PLAN_OVER_LIMITS * limits.largest());
     for period in &summary.periods {
         require!(
             period.facets.len() <= MAX_FACETS && period.columns.len() <= MAX_COLUMNS,
             Limits,
             "a period may have {MAX_FACETS} facets and {MAX_COLUMNS} columns"
         );
-        if !for_plans.admit(&period.plan) {
-            limits.require("its plan reaches", period.plan)?;
-        }
+        check_plan(period.plan, limits)?;
         if let Some(corner) = corner_beyond(&period.facets, limits) {
             limits.require("its set reaches", corner)?;
         }
     }
     Ok(())
+}
+
+pub(crate) fn check_plan(plan: [f64; 2], limits: &Limits) -> Result<(), Refusal> {
+    match Limits::either_way(PLAN_OVER_LIMITS * limits.largest()).admit(&plan) {
+        true => Ok(()),
+        false => limits.require("its plan reaches", plan),
+    }
 }
 
 /// An eighth of the facets, taken from all round, nearly always shows that there is none.

@@ -26,6 +26,16 @@ impl Ledger {
         self.vet_by(submit, Terms::check_supply)
     }
 
+    /// Refuses a plan that no summary of this area could have.
+    pub fn vet_plan(
+        &self,
+        area: &str,
+        mut plan: impl Iterator<Item = [f64; 2]>,
+    ) -> Result<(), Refusal> {
+        let limits = self.area(area)?.terms.limits();
+        plan.try_for_each(|it| crate::bounds::check_plan(it, &limits))
+    }
+
     fn vet_by(&self, submit: &Submit, supply_rule: SupplyRule) -> Result<Limits, Refusal> {
         let area = self.area(&submit.stamp.area)?;
         let version = &submit.version;

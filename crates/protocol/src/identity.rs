@@ -3,10 +3,12 @@
 use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use x509_parser::prelude::{FromDer, X509Certificate};
 use x509_parser::x509::X509Name;
 
@@ -104,6 +106,30 @@ pub struct Caller {
     pub expires: Timestamp,
     /// `None` if the authority signed it.
     pub renewal: Option<Box<crate::pki::Renewal>>,
+    #[serde(skip)]
+    pub line: Line,
+}
+
+/// The connection that a call came by.
+#[derive(Clone, Debug, Default)]
+pub struct Line(Arc<Notify>);
+
+impl Line {
+    /// Ends the connection, and frees whatever its calls hold.
+    pub fn hang_up(&self) {
+        self.0.notify_one();
+    }
+
+    pub async fn until_hung_up(&self) {
+        self.0.notified().await;
+    }
+}
+
+/// A caller is the same on every connection.
+impl PartialEq for Line {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl Caller {
@@ -115,6 +141,7 @@ impl Caller {
             issued: Timestamp::UNIX_EPOCH,
             expires: Timestamp::MAX,
             renewal: None,
+            line: Line::default(),
         }
     }
 
@@ -155,6 +182,7 @@ impl Caller {
             serial: certificate.serial.to_str_radix(16),
             expires: Timestamp::from_second(certificate.validity().not_after.timestamp())?,
             renewal: None,
+            line: Line::default(),
         })
     }
 }

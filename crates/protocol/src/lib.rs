@@ -26,7 +26,7 @@ pub use calls::{Health, Member, Span, Submission};
 pub use client::{Bases, Client, Connection, History, PlanWatch, Session, Survey, Vetted};
 pub use error::Error;
 pub use grpc::{Grpc, MOST_UNREAD_BYTES, Resolver, Trunk, pair, serve};
-pub use identity::{Caller, Credentials, Identity, Role, read_serial};
+pub use identity::{Caller, Credentials, Identity, Line, Role, read_serial};
 pub use membership::{Expected, Membership};
 pub use memo::Memo;
 pub use release::{RELEASE, Release};

@@ -1,12 +1,13 @@
 //! Callers that hold on to connections and replies, over loopback.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use flexgate_protocol::pki::{Authority, SERVER_NAME};
 use flexgate_protocol::{
-    Admission, Caller, Credentials, Error, Grpc, Handler, Held, Revoked, Transport, metrics, serve,
+    Admission, Caller, Credentials, Error, Grpc, Handler, Held, Line, Revoked, Transport, metrics,
+    serve,
 };
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
@@ -28,6 +29,7 @@ const CALLS_AT_ONCE: usize = 4;
 struct Replica {
     calls: Arc<Semaphore>,
     revoked: Revoked,
+    last_line: Arc<Mutex<Line>>,
 }
 
 impl Handler for Replica {
@@ -44,7 +46,13 @@ impl Handler for Replica {
         })
     }
 
-    fn handle<'a>(&'a self, _: &Caller, _: &str, _: Bytes) -> BoxFuture<'a, Result<Bytes, Error>> {
+    fn handle<'a>(
+        &'a self,
+        caller: &Caller,
+        _: &str,
+        _: Bytes,
+    ) -> BoxFuture<'a, Result<Bytes, Error>> {
+        *self.last_line.lock().unwrap() = caller.line.clone();
         async { Ok(vec![0; 1 << 20].into()) }.boxed()
     }
 }
@@ -61,6 +69,7 @@ struct Site {
     authority: Authority,
     address: String,
     revoked: Revoked,
+    last_line: Arc<Mutex<Line>>,
 }
 
 impl Site {
@@ -71,11 +80,13 @@ impl Site {
             authority: Authority::create(&folder.path().join("ca")).unwrap(),
             address: listener.local_addr().unwrap().to_string(),
             revoked: Revoked::default(),
+            last_line: Arc::default(),
             folder,
         };
         let replica = Replica {
             calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
             revoked: site.revoked.clone(),
+            last_line: site.last_line.clone(),
         };
         let keys = site.issue("replica:1");
         tokio::spawn(async move { serve(listener, &keys, Arc::new(replica)).await });
@@ -121,11 +132,9 @@ fn dial(keys: &Credentials) -> Grpc {
     Grpc::new(keys, PATIENCE).unwrap()
 }
 
-#[tokio::test]
-async fn a_call_counts_until_its_reply_has_been_read() {
-    let site = Site::new().await;
-    let keys = site.issue("area:a");
-    let (mut calls, connection) = (h2::client::handshake(site.connect(&keys).await).await).unwrap();
+/// Takes every place, with replies that it doesn't read.
+async fn hoard(site: &Site, keys: &Credentials) -> Vec<http::Response<h2::RecvStream>> {
+    let (mut calls, connection) = (h2::client::handshake(site.connect(keys).await).await).unwrap();
     tokio::spawn(connection);
     let mut unread = Vec::new();
     for _ in 0..CALLS_AT_ONCE {
@@ -134,10 +143,27 @@ async fn a_call_counts_until_its_reply_has_been_read() {
         body.send_data(vec![0; 5].into(), true).unwrap();
         unread.push(reply.await.unwrap());
     }
-    let grpc = dial(&keys);
-    assert!(matches!(site.call(&grpc).await, Err(Error::Unavailable(_))));
+    let refused = site.call(&dial(keys)).await;
+    assert!(matches!(refused, Err(Error::Unavailable(_))));
+    unread
+}
+
+#[tokio::test]
+async fn a_call_counts_until_its_reply_has_been_read() {
+    let site = Site::new().await;
+    let keys = site.issue("area:a");
+    let mut unread = hoard(&site, &keys).await;
     unread.pop();
-    site.until_answered(&grpc).await;
+    site.until_answered(&dial(&keys)).await;
+}
+
+#[tokio::test]
+async fn hanging_up_frees_what_unread_replies_hold() {
+    let site = Site::new().await;
+    let keys = site.issue("area:a");
+    let _unread = hoard(&site, &keys).await;
+    site.last_line.lock().unwrap().hang_up();
+    site.until_answered(&dial(&keys)).await;
 }
 
 #[tokio::test]

@@ -131,6 +131,7 @@ impl Port {
         tokio::select! {
             ended = talk(stream, caller.clone(), self.handler.clone(), quota) => ended,
             Some(()) = evicted => bail!("its place was needed"),
+            () = caller.line.until_hung_up() => bail!("the memory that it held was needed"),
             () = self.until_revoked(caller.clone()) => bail!("its certificate was revoked"),
         }
     }

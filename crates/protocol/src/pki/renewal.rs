@@ -160,6 +160,7 @@ fn origin_in(name: &X509Name) -> Result<Option<Caller>> {
         issued: Timestamp::from_second(from.parse()?)?,
         expires: Timestamp::from_second(to.parse()?)?,
         renewal: None,
+        line: Default::default(),
     }))
 }
 

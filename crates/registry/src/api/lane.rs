@@ -104,12 +104,13 @@ impl Lane {
         if reply.len() >= LARGE_REPLY.0 {
             tokio::spawn(timeout(LARGE_REPLY.1, sent).map(|_| drop(turn)));
         }
-        Ok((reply, Box::new((share, unsent))))
+        Ok((reply, Box::new((share.in_transfer(), unsent))))
     }
 
     /// For a reply that is already made.
     pub fn room_for(&self, account: &Account, reply: &Bytes) -> Result<Share, Error> {
-        (self.budget.take(account, reply.len())).ok_or_else(|| self.refusal())
+        let share = self.budget.take(account, reply.len());
+        share.map(Share::in_transfer).ok_or_else(|| self.refusal())
     }
 
     /// Only the read itself is on the new thread. Its timers, and any connection that it opens, stay

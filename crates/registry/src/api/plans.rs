@@ -12,9 +12,6 @@ use tokio::time::timeout;
 use super::Visit;
 use super::reads::MAX_WAIT;
 
-/// In MW or Mvar. It is far past any real exchange.
-const MOST: f32 = 1e9;
-
 #[derive(Default)]
 pub struct Heard {
     /// By area, each with its place in the order of arrival.
@@ -27,21 +24,20 @@ pub type Board = watch::Sender<Heard>;
 impl Visit<'_> {
     pub async fn send_plan(self, plan: Plan) -> Result<Done, Error> {
         self.check_is(&plan.stamp.area)?;
+        self.screen().await?;
         let cycle = self.peek(|ledger| Ok(ledger.cycle().cloned()))?;
         // This replica may be a cycle behind its caller.
         let cycle = cycle.filter(|it| (it.number..=it.number + 1).contains(&plan.cycle));
         let cycle = cycle.ok_or_else(|| Rule::Cycle.refuse("the plan is for another cycle"))?;
-        let is_sound = plan
-            .periods
-            .as_flattened()
-            .iter()
-            .all(|it| it.abs() <= MOST);
+        let is_sound = plan.periods.as_flattened().iter().all(|it| it.is_finite());
         if !is_sound || plan.periods.len() != cycle.periods as usize {
+            let periods = cycle.periods;
             return Err(Error::Invalid(format!(
-                "a plan needs {} periods, and numbers up to {MOST:e}",
-                cycle.periods
+                "a plan needs {periods} periods, and finite numbers"
             )));
         }
+        let exchanges = plan.periods.iter().map(|it| it.map(f64::from));
+        self.peek(|ledger| Ok(ledger.vet_plan(&plan.stamp.area, exchanges)?))?;
         // By the clock, so that a place from before a restart is below all those after it.
         let now = (self.replica.clock.own)().as_microsecond().max(0) as u64;
         self.service.plans.send_if_modified(|heard| {

@@ -44,7 +44,7 @@ impl Visit<'_> {
             self.replica.schedules.draft_for(&call.area, call.cycle),
         )
         .await;
-        self.peek(|_| Ok(()))?;
+        self.screen().await?;
         let payload = draft
             .map_err(|_| Error::NotFound("no draft has come".into()))?
             .into();

@@ -112,7 +112,7 @@ impl Service {
         }
         let (budget, account) = (self.triage.uploads.clone(), self.account(caller));
         Some(Box::new(move |bytes| match budget.take(&account, bytes) {
-            Some(share) => Ok(Box::new(share)),
+            Some(share) => Ok(Box::new(share.in_transfer())),
             None => {
                 budget.refused.inc();
                 Err(Error::busy("uploads", UPLOAD_AGAIN_AFTER))
@@ -187,13 +187,17 @@ impl Service {
     }
 
     pub(super) fn account(&self, caller: &Caller) -> Account {
-        let caller = caller.identity.clone();
+        let (line, caller) = (caller.line.clone(), caller.identity.clone());
         let operator = self.replica.peek(|ledger| {
             let enrolment = ledger.enrolment(&caller.name);
             let (operator, _) = enrolment.filter(|_| caller.role == Role::Area)?;
             Some(Identity::new(Role::Operator, operator))
         });
         let party = operator.unwrap_or_else(|| caller.clone());
-        Account { party, caller }
+        Account {
+            party,
+            caller,
+            line,
+        }
     }
 }

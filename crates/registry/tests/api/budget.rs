@@ -1,7 +1,10 @@
 //! What one operator's areas hold at a replica takes nothing from the gate, or from another operator.
 
-use futures::FutureExt;
-use protocol::calls::{Call, Fetch, ListEvents, ListReports, Method, ReadStatement, Receive};
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
+use protocol::calls::{
+    Call, Fetch, ListEvents, ListReports, Message, Method, ReadStatement, Receive,
+};
 use protocol::{Error, Handler, Held, MOST_UNREAD_BYTES, Span};
 use summary::{Digest, MAX_SUMMARY_BYTES, PERIOD};
 
@@ -13,12 +16,7 @@ async fn ask<C: Call>(at: &impl Handler, who: &str, call: C) -> Result<Option<He
     Ok(answer.await?.1)
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn unread_replies_leave_room_for_the_gate_and_for_others() {
-    let exchange = Exchange::new().await;
-    exchange.ready("a").await;
-    exchange.ready("c").await;
-    let service = exchange.service();
+async fn large_fetch(exchange: &Exchange) -> Fetch {
     // Only a viewer may fetch any bytes, and only an input file need be no summary.
     let content = bytes::Bytes::from(vec![1; MAX_SUMMARY_BYTES]);
     let digests = vec![Digest::of(&content); 5];
@@ -34,7 +32,16 @@ async fn unread_replies_leave_room_for_the_gate_and_for_others() {
     };
     let scheduler = exchange.client("scheduler:1");
     scheduler.call(delivery).await.unwrap();
-    let fetch = Fetch { digests };
+    Fetch { digests }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unread_replies_leave_room_for_the_gate_and_for_others() {
+    let exchange = Exchange::new().await;
+    exchange.ready("a").await;
+    exchange.ready("c").await;
+    let service = exchange.service();
+    let (fetch, scheduler) = (large_fetch(&exchange).await, exchange.client("scheduler:1"));
     let mut unread = Vec::new();
     for viewer in (0..20).map(|it| format!("viewer:{}", it % 2)) {
         match ask(&service, &viewer, fetch.clone()).await {
@@ -69,6 +76,31 @@ async fn unread_replies_leave_room_for_the_gate_and_for_others() {
     ask(&service, "operator:south", statement).await.unwrap();
     drop(unread);
     ask(&service, "viewer:0", fetch).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn many_parties_unread_replies_shut_no_one_out() {
+    let exchange = Exchange::new().await;
+    let (service, mut fetch) = (exchange.service(), large_fetch(&exchange).await);
+    fetch.digests.truncate(2);
+    let hoard = async |viewer| {
+        let caller = caller(&format!("viewer:{viewer}"));
+        let ask = || service.handle_holding(&caller, Fetch::METHOD, fetch.clone().encode());
+        let mut unread = Vec::new();
+        while let Ok((_, held)) = ask().await {
+            unread.push(held);
+        }
+        tokio::spawn(async move {
+            caller.line.until_hung_up().await;
+            drop(unread);
+        });
+    };
+    join_all((0..12).map(hoard)).await;
+    let (area, span) = (None, Span::ALL);
+    let events = ListEvents { span, area };
+    // The last replies may be too new to be recalled at the first try.
+    let tries = stream::iter(0..4).then(|_| ask(&service, "admin:admin", events.clone()));
+    assert!(tries.any(async |it| it.is_ok()).await);
 }
 
 #[tokio::test]

@@ -1,7 +1,8 @@
 //! The plans that give schedulers a head start.
 
 use ledger::Rule;
-use protocol::Error;
+use protocol::calls::{AwaitDraft, Call, Message, Plan};
+use protocol::{Error, Handler};
 
 use crate::exchange::*;
 
@@ -14,10 +15,14 @@ async fn a_plan_reaches_both_schedulers_with_no_entry_and_a_bad_one_neither() {
     for bad in [
         vec![[1.0, 2.0]],
         vec![[f32::NAN, 0.0]; 2],
-        vec![[1e30, 0.0]; 2],
+        vec![[f32::INFINITY, 0.0]; 2],
     ] {
         let refused = area.send_plan(1, 0, bad).await;
         assert!(matches!(refused, Err(Error::Invalid(_))));
+    }
+    for mw in [4001.0, 1e30] {
+        let beyond = area.send_plan(1, 0, vec![[mw, 0.0]; 2]).await;
+        assert_eq!(beyond.unwrap_err().rule(), Some(Rule::Limits));
     }
     let early = area.send_plan(3, 0, vec![[0.0; 2]; 2]).await;
     assert_eq!(early.unwrap_err().rule(), Some(Rule::Cycle));
@@ -33,4 +38,31 @@ async fn a_plan_reaches_both_schedulers_with_no_entry_and_a_bad_one_neither() {
         }
     }
     assert_eq!(exchange.replica.applied(), entries);
+}
+
+#[tokio::test]
+async fn a_replica_that_has_yet_to_catch_up_denies_no_area() {
+    let (service, area) = (Exchange::unformed().await.service(), caller("area:a"));
+    let plan = Plan {
+        stamp: ledger::Stamp {
+            area: "a".into(),
+            incarnation: 1,
+            counter: 1,
+        },
+        cycle: 1,
+        replaces: 0,
+        periods: vec![[0.0; 2]; 2],
+    };
+    let draft = AwaitDraft {
+        area: "a".into(),
+        cycle: 1,
+        wait_ms: 0,
+    };
+    for (method, body) in [
+        (Plan::METHOD, plan.encode()),
+        (AwaitDraft::METHOD, draft.encode()),
+    ] {
+        let error = service.handle(&area, method, body).await.unwrap_err();
+        assert!(matches!(error, Error::Unavailable(_)), "{error}");
+    }
 }
