@@ -26,6 +26,8 @@ use crate::time::Time;
 /// cheapest to prepare many at a time, but the last few must not wait.
 const PAUSE_AN_AREA: Duration = Duration::from_millis(2);
 const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
+/// A fetch that takes longer gives way to news of the fleet, or a thin link would hide newer summaries.
+const SLOW_FETCH: Duration = Duration::from_secs(1);
 /// With a clock, it solves in the last stretch before the gate. Any sooner, areas would still change.
 /// That is this long, or this multiple of the last solve.
 const LAST_STRETCH: (Duration, u32) = (Duration::from_secs(5), 2);
@@ -48,6 +50,7 @@ impl Lookout {
         let mut is_eager = self.is_eager.clone();
         let mut inputs = self.solver.deliveries.changes();
         loop {
+            self.solver.cache.fetcher.note_sizes(&seen.areas);
             for status in std::mem::take(&mut seen.areas) {
                 match status.is_awaited() || is_coarse(status.basis) {
                     true => to_come.insert(status.area.clone()),
@@ -107,8 +110,17 @@ impl Lookout {
                 _ => Effort::All,
             };
             let pause = sleep((PAUSE_AN_AREA * awaited as u32).clamp(PAUSES[0], PAUSES[1]));
+            let mut news = None;
+            let is_outdated = async {
+                sleep(SLOW_FETCH).await;
+                let changes = news.insert(self.client.watch_changes(seen.revision).await);
+                // The gate's own load may be next.
+                if let Ok(changes) = changes {
+                    self.solver.cache.fetcher.note_sizes(&changes.areas);
+                }
+            };
             let load = async {
-                let sets = self.solver.cache.load(wanted, effort).await?;
+                let sets = self.solver.cache.load(wanted, effort, is_outdated).await?;
                 self.solver.rehearsals.show(View {
                     inputs: due.filter(|_| !self.solver.has_begun(frozen.cycle.number)),
                     frozen,
@@ -118,6 +130,10 @@ impl Lookout {
                 anyhow::Ok(())
             };
             tokio::join!(load, pause).0?;
+            if let Some(news) = news {
+                seen = news?;
+                continue;
+            }
             tokio::select! {
                 changes = self.client.watch_changes(seen.revision) => seen = changes?,
                 Ok(()) = is_eager.changed() => {}

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::ensure;
 use bytes::Bytes;
 use ledger::check_setpoints;
 use optimiser::{AreaSet, Shape, TEAM, grouped};
@@ -13,7 +14,7 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use summary::{Digest, Part, Summary};
 use tokio::sync::{Mutex, Notify, OwnedMutexGuard, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::fetching::Fetcher;
 use crate::solver::digest;
@@ -36,7 +37,7 @@ pub enum Effort {
 
 #[derive(Clone)]
 pub struct Cache {
-    fetcher: Arc<Fetcher>,
+    pub fetcher: Arc<Fetcher>,
     /// Held through a whole load, so that no summary is prepared twice.
     stock: Arc<Mutex<Stock>>,
     pool: Arc<ThreadPool>,
@@ -69,10 +70,16 @@ impl Cache {
         &self,
         digests: &[Digest],
         too_late: impl Future<Output = ()>,
+        is_given_up: impl Fn() -> bool,
     ) -> anyhow::Result<Sets> {
         let mut too_late = pin!(too_late);
+        let given_up = async || {
+            while !is_given_up() {
+                sleep(STOP_EVERY).await;
+            }
+        };
         loop {
-            let mut load = pin!(self.load(digests.iter().copied(), Effort::All));
+            let mut load = pin!(self.load(digests.iter().copied(), Effort::All, given_up()));
             tokio::select! {
                 biased;
                 sets = &mut load => {
@@ -80,6 +87,7 @@ impl Cache {
                     if digests.iter().all(|it| sets.contains_key(it)) {
                         return Ok(sets);
                     }
+                    ensure!(!is_given_up(), "the solve was given up");
                     // Another solve's time ran out, which stopped this load too.
                     continue;
                 }
@@ -99,10 +107,12 @@ impl Cache {
     }
 
     /// Works on these summaries, and forgets all others. Returns those that are prepared.
+    /// Once the list `is_outdated`, it waits for no more of them.
     pub async fn load(
         &self,
         digests: impl IntoIterator<Item = Digest>,
         effort: Effort,
+        is_outdated: impl Future<Output = ()>,
     ) -> anyhow::Result<Sets> {
         let mut stock = self.stock.clone().lock_owned().await;
         let missing = stock.keep_only(digests.into_iter().collect());
@@ -113,6 +123,7 @@ impl Cache {
                 biased;
                 fetched = fetch => fetched,
                 () = self.enough.notified() => Ok(()),
+                () = is_outdated => Ok(()),
             }
         };
         // A whole fleet's summaries take seconds to fetch, and as long to prepare.
@@ -239,16 +250,30 @@ mod tests {
         let digests = [Digest::of(&payload), Digest::of(b"slow")];
         let client = Client::new(Arc::new(Holder(payload)), vec!["1".into()], None, 1);
         let cache = Cache::new(client, 1).unwrap();
-        cache.load([digests[0]], Effort::Fetch).await.unwrap();
-        let mut patient = Box::pin(cache.load_by(&digests, pending()));
+        cache
+            .load([digests[0]], Effort::Fetch, pending())
+            .await
+            .unwrap();
+        let mut patient = Box::pin(cache.load_by(&digests, pending(), || false));
         assert!(futures::poll!(&mut patient).is_pending());
         let sets = tokio::select! {
             _ = patient => panic!("it had time left"),
-            sets = cache.load_by(&digests, ready(())) => sets.unwrap(),
+            sets = cache.load_by(&digests, ready(()), || false) => sets.unwrap(),
         };
         assert!(sets[&digests[0]].is_ok());
         assert_eq!(sets[&digests[1]].as_ref().err().unwrap(), TOO_LATE);
         assert!(!cache.stock.lock().await.prepared.contains_key(&digests[1]));
+    }
+
+    #[tokio::test]
+    async fn a_solve_that_is_given_up_lets_go_of_the_stock() {
+        let client = Client::new(Arc::new(Holder(Bytes::new())), vec!["1".into()], None, 1);
+        let (cache, slow) = (Cache::new(client, 1).unwrap(), [Digest::of(b"slow")]);
+        let load = timeout(
+            Duration::from_mins(1),
+            cache.load_by(&slow, pending(), || true),
+        );
+        assert!(load.await.unwrap().is_err());
     }
 
     #[test]

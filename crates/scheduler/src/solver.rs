@@ -173,7 +173,7 @@ impl Solver {
                 }
             };
             let given = tokio::try_join!(
-                cache.load_by(&digests, too_late),
+                cache.load_by(&digests, too_late, || sender.is_closed()),
                 recall.before(&frozen.cycle, &inputs)
             );
             let (cycle, waited_s) = (frozen.cycle.number, began.elapsed().as_secs_f64());
