@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Begin, Enrol, Frozen, Stamp};
-use protocol::calls::{Form, MAX_FETCH, Receive, Upload, With};
+use protocol::calls::{Form, MAX_FETCH, Offer, Receive, Upload, With};
 use protocol::{Client, Error, Member, Role, patch};
 use rand::{Rng, RngCore};
 use summary::{Basis, Digest, PERIOD, Schedule, Summary};
@@ -25,6 +25,7 @@ const KINDS: usize = 8;
 const AREAS_AT_ONCE: usize = 200;
 /// As many calls as a scheduler has under way.
 const FETCHES_AT_ONCE: usize = 24;
+const CONTINGENCIES_TAKE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Publish {
@@ -34,6 +35,15 @@ pub struct Publish {
     /// The size of the schedule's part for the grid. It is 7.6 for 2,869 buses, and 25 for 9,241
     #[arg(long, default_value_t = 0.3)]
     grid_megabytes: f64,
+    /// Send the schedule and the summaries whole, with no pieces and no patches
+    #[arg(long)]
+    whole: bool,
+    /// Offer the setpoints as a draft first, untimed
+    #[arg(long, conflicts_with = "whole")]
+    draft: bool,
+    /// Leave out the calm cycle, which doubles the disk space
+    #[arg(long)]
+    no_calm: bool,
 }
 
 /// One kind of area's summary for a cycle, and setpoints within it.
@@ -65,15 +75,29 @@ impl Publish {
             fetches.try_for_each(async |_| Ok(())).await
         };
 
-        exchange.submit_all(1).await?;
+        exchange.submit_all(1, false).await?;
         let frozen = scheduler.close(1).await?;
         fetch(named(&frozen)).await?;
         exchange.settle(&scheduler).await;
         let schedule = exchange.schedule(&frozen, (self.grid_megabytes * 1e6) as usize)?;
         links.limit(self.megabytes_a_second * 1e6);
+        if self.draft {
+            scheduler.offer_draft(&frozen, schedule.parts()).await?;
+            tokio::time::sleep(CONTINGENCIES_TAKE).await;
+        }
         links.take_counts();
         let (cpu_ms, began) = (servers.cpu_ms()?, Instant::now());
-        let outcome = scheduler.publish(&frozen, &schedule);
+        let outcome = async {
+            if !self.whole {
+                return scheduler.publish(&frozen, &schedule).await;
+            }
+            let offer = Offer {
+                refreezes: frozen.refreezes,
+                payload: schedule.encode().into(),
+                inputs: None,
+            };
+            scheduler.call(offer).await.map(drop)
+        };
         if let Err(error) = outcome.await {
             println!("it can't be published: {error}");
             return Ok(vec![servers.peak_memory()?]);
@@ -105,9 +129,16 @@ impl Publish {
             ("  the scheduler sent, kB", 1e3 * counts[0][0]),
             ("  the busiest replica sent, kB", 1e3 * most_sent(&counts)),
         ];
+        if self.no_calm {
+            figures.push(servers.peak_memory()?);
+            return Ok(figures);
+        }
 
         links.take_counts();
-        let (cpu_ms, saving) = (servers.cpu_ms()?, exchange.submit_all(2).await?);
+        let (cpu_ms, saving) = (
+            servers.cpu_ms()?,
+            exchange.submit_all(2, !self.whole).await?,
+        );
         exchange.settle(&scheduler).await;
         let (counts, frozen) = (links.take_counts(), scheduler.close(2).await?);
         figures.push(("a calm cycle saved, ms", saving));
@@ -200,7 +231,7 @@ impl Exchange {
     }
 
     /// Gives the milliseconds that it took. Each area connects anew, to spare file descriptors.
-    async fn submit_all(&self, cycle: u64) -> Result<f64> {
+    async fn submit_all(&self, cycle: u64, is_patch: bool) -> Result<f64> {
         let threads = std::thread::available_parallelism()?.get();
         let uploads = std::thread::scope(|scope| {
             let some = |first| {
@@ -208,7 +239,7 @@ impl Exchange {
                     Vec::from_iter(
                         (first..self.areas)
                             .step_by(threads)
-                            .map(|it| Ok((it, self.upload(it, cycle, cycle > 1)?))),
+                            .map(|it| Ok((it, self.upload(it, cycle, is_patch)?))),
                     )
                 }
             };
