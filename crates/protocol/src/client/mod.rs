@@ -24,6 +24,7 @@ mod vetting;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -95,6 +96,8 @@ pub struct Client {
     /// The areas in each share of a schedule, unless that goes by their number.
     share: Option<NonZeroUsize>,
     drafted: Arc<pieces::Drafted>,
+    /// The registry's, as the last order found it.
+    revision: Arc<AtomicU64>,
     /// Rung as each heartbeat is sent.
     beats: Arc<tokio::sync::Notify>,
 }
@@ -163,6 +166,7 @@ impl Client {
             limit: Duration::MAX,
             share: None,
             drafted: Arc::default(),
+            revision: Arc::default(),
             beats: Arc::default(),
         }
     }

@@ -1,5 +1,7 @@
 //! Gives each order about an area or a tie the revision that it follows.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use ledger::{AddTie, Enrol, Overview, RemoveTie, SetStanding};
 
@@ -27,13 +29,15 @@ impl Client {
             return Ok(request);
         };
         let look = WatchFleet {
-            after: 0,
+            // Or enrolling a fleet would read all of it for each area.
+            after: self.revision.load(Relaxed),
             wait_ms: 0,
             gate_only: false,
-            changed_only: false,
+            changed_only: true,
         };
         let answer = (self.replicas).call(WatchFleet::METHOD, look.encode(), self.limit);
         let seen = Overview::decode(answer.await.reply?)?.revision;
+        self.revision.store(seen, Relaxed);
         Ok(With(order, Some(seen)).encode())
     }
 }
