@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a storm's gate while one server limps, or while one operator is greedy.
 
-The fleet is uneven: its nth operator has about 1/n as many areas as the first, which is the greedy one.
+The nth operator has about 1/n as many areas as the first, which is the greedy one.
 """
 
 import json
