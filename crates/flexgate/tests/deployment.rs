@@ -13,6 +13,7 @@ use protocol::{Client, Connection, Span};
 use summary::FallbackReason;
 
 const READER: &str = include_str!("deployment/reader.sh");
+const EXAMPLE: &str = include_str!("deployment/example.sh");
 const PATHS: &str = include_str!("deployment/paths.sh");
 const TRIAL: &str = include_str!("deployment/trial.sh");
 const STANDBY: &str = include_str!("deployment/standby.sh");
@@ -83,6 +84,28 @@ fn both_paths_reach_a_verified_schedule_word_for_word() {
     let _session = follow_the_guides(&[PATHS], 2400, top.path());
     let said = fs::read_to_string(top.path().join("session")).unwrap();
     assert!(said.contains("with 0 of 1 areas on fallback"));
+}
+
+#[test]
+fn the_example_gives_the_figures_on_its_page() {
+    let top = tempfile::tempdir().unwrap();
+    let _session = follow_the_guides(&[EXAMPLE], 3100, top.path());
+    let said = fs::read_to_string(top.path().join("session")).unwrap();
+    let cell = |row: &str, column: usize| -> f64 {
+        let line = said.lines().find(|it| it.starts_with(row)).unwrap();
+        line.split(',').nth(column).unwrap().parse().unwrap()
+    };
+    // A page's figure is rounded, and a set may differ by its tolerance.
+    for (row, column, on_page, within) in [
+        ("2027-06-01T08:00:00Z,dairy", 2, 2.96, 0.02),
+        ("2027-06-01T08:00:00Z,roofs", 2, 0.5, 0.005),
+        ("valley-power,village", 3, 2.51, 0.005),
+        ("valley-power,village", 4, 0.56, 0.02),
+        ("valley-power,village", 6, 9.78, 0.1),
+    ] {
+        let found = cell(row, column);
+        assert!((found - on_page).abs() <= within, "{row}: {found}");
+    }
 }
 
 #[test]
