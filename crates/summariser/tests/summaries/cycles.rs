@@ -237,3 +237,33 @@ fn a_plant_that_the_proof_lacks_gives_nothing() {
     let outputs = verify(&day, certified.evidence(), &near_plan(&certified, 0.0)).unwrap();
     assert!(outputs.iter().all(|it| it[1].norm() < 1e-6), "{outputs:?}");
 }
+
+#[test]
+fn the_errors_stay_small_while_the_stores_are_run_empty() {
+    let options = synthetic::Options {
+        buses: 40..=60,
+        mix: "realistic".parse().unwrap(),
+        ..synthetic::Options::new(1, 2)
+    };
+    let fleet = synthetic::Fleet::new(options).unwrap();
+    let area = Area::parse(&fleet.areas[0].files(fleet.periods())).unwrap();
+    let (mut conditions, mut warm) = (
+        Conditions::new(area.forecast.start, 40),
+        WarmStart::default(),
+    );
+    let cycle = |_| {
+        let day = area.day(&conditions).unwrap();
+        let certified = summarise(&day, &Settings::default(), &mut warm, &()).unwrap();
+        let outputs = verify(&day, certified.evidence(), &near_plan(&certified, -1e3)).unwrap();
+        (conditions.start, conditions.stores) = (day.time(1), day.stores_after(&outputs[0]));
+        let periods = &certified.summary().periods;
+        let mut errors = Vec::from_iter(periods.iter().map(|it| it.error_mva));
+        errors.sort_by(f64::total_cmp);
+        errors[errors.len() / 2]
+    };
+    let medians = Vec::from_iter((0..24).map(cycle));
+    assert!(
+        medians.iter().all(|it| *it < 2.0 * medians[0]),
+        "{medians:?}"
+    );
+}
