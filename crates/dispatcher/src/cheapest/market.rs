@@ -5,6 +5,7 @@
 
 use certificate::polygon::dot;
 use grid::Complex;
+use grid::lanes::dispatch;
 
 use super::offers::{Answer, Offers};
 
@@ -164,11 +165,7 @@ fn newton_step(
                 .map(|(&row, it)| it * step[row]);
             values[open[at]] - taken.sum::<f64>()
         };
-        let own = |&at: &usize| Vec::from_iter(free.iter().map(|&it| matrix[at][it]));
-        let more = solve(
-            free.iter().map(own).collect(),
-            free.iter().map(left).collect(),
-        );
+        let more = solve(&matrix, &free, free.iter().map(left).collect());
         let room = |(&at, &by): (&usize, &f64)| {
             let row = &rows[open[at]];
             share_to_bound(row, row.multiplier + step[open[at]], by).max(0.0)
@@ -212,19 +209,58 @@ fn curvature(rows: &[Row], open: &[usize], answers: &[Answer]) -> Vec<Vec<f64>> 
     matrix
 }
 
-/// Gaussian elimination, for a positive definite matrix.
-fn solve(mut matrix: Vec<Vec<f64>>, mut values: Vec<f64>) -> Vec<f64> {
-    for at in 0..values.len() {
-        let (pivot, below) = matrix[at..].split_first_mut().expect("it is square");
-        for (row, place) in below.iter_mut().zip(at + 1..).filter(|it| it.0[at] != 0.0) {
-            let times = row[at] / pivot[at];
-            (row[at..].iter_mut().zip(&pivot[at..])).for_each(|(it, by)| *it -= times * by);
-            values[place] -= times * values[at];
+/// Solves the `free` rows and columns of a positive definite matrix, by its factors L D Lᵀ.
+fn solve(matrix: &[Vec<f64>], free: &[usize], mut values: Vec<f64>) -> Vec<f64> {
+    let count = free.len();
+    // The rows of L, the inverses of D, and one row of L D.
+    let (mut lower, mut inverses) = (vec![0.0; count * count], vec![0.0; count]);
+    let mut scaled = vec![0.0; count];
+    dispatch!(_simd => {
+        for (at, &row) in free.iter().enumerate() {
+            let (above, own) = lower.split_at_mut(at * count);
+            for (column, other) in above.chunks_exact(count).enumerate() {
+                scaled[column] = matrix[row][free[column]] - inner(&scaled[..column], other);
+                own[column] = scaled[column] * inverses[column];
+            }
+            inverses[at] = (matrix[row][row] - inner(&scaled[..at], own)).recip();
+            values[at] -= inner(&values[..at], own);
         }
-    }
-    for (at, row) in matrix.iter().enumerate().rev() {
-        let known: f64 = (at + 1..values.len()).map(|it| row[it] * values[it]).sum();
-        values[at] = (values[at] - known) / row[at];
-    }
+        values.iter_mut().zip(&inverses).for_each(|(it, by)| *it *= by);
+        for at in (0..count).rev() {
+            let known = values[at];
+            let terms = values[..at].iter_mut().zip(&lower[at * count..]);
+            terms.for_each(|(it, by)| *it -= by * known);
+        }
+    });
     values
+}
+
+/// The inner product with the start of `other`. It keeps several sums, so that it vectorises.
+#[inline(always)]
+fn inner(own: &[f64], other: &[f64]) -> f64 {
+    let ((own, own_rest), (other, other_rest)) =
+        (own.as_chunks::<8>(), other[..own.len()].as_chunks::<8>());
+    let mut sums = [0.0; 8];
+    for (own, other) in own.iter().zip(other) {
+        sums = std::array::from_fn(|it| sums[it] + own[it] * other[it]);
+    }
+    let rest: f64 = own_rest.iter().zip(other_rest).map(|(a, b)| a * b).sum();
+    let halves: [f64; 4] = std::array::from_fn(|it| sums[it] + sums[it + 4]);
+    rest + ((halves[0] + halves[2]) + (halves[1] + halves[3]))
+}
+
+#[test]
+fn a_part_of_a_matrix_is_solved() {
+    let entry = |row: usize, column: usize| 1.0 / (1.0 + row.abs_diff(column) as f64);
+    let matrix =
+        Vec::from_iter((0..30).map(|row| Vec::from_iter((0..30).map(|it| entry(row, it)))));
+    let free = Vec::from_iter((0..30).filter(|it| it % 7 != 2));
+    let times = |&row: &usize| free.iter().map(|&it| entry(row, it) * it as f64).sum();
+    let found = solve(&matrix, &free, free.iter().map(times).collect());
+    assert!(
+        found
+            .iter()
+            .zip(&free)
+            .all(|(a, &b)| (a - b as f64).abs() < 1e-9)
+    );
 }
