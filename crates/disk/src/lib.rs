@@ -13,8 +13,9 @@ mod simulated;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 
 pub use claim::{Claim, is_same_folder, mark, owner_of};
@@ -104,6 +105,16 @@ pub trait Disk: Send + Sync + 'static {
     /// The same for work that writes nothing, and so goes on while a simulated disk hangs.
     fn spawn_apart(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         self.spawn(work)
+    }
+
+    /// Pauses for one `poll`. It may go on for so many more, while its top folder still lists these `names`.
+    fn await_other_names(
+        &self,
+        _names: Vec<String>,
+        poll: Duration,
+        _more: u32,
+    ) -> BoxFuture<'static, ()> {
+        tokio::time::sleep(poll).boxed()
     }
 }
 

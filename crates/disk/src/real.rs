@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
-use std::sync::mpsc::{Sender, channel};
-use std::time::SystemTime;
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -166,6 +166,33 @@ impl Disk for RealDisk {
     fn spawn(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         tokio::task::spawn_blocking(work).map(drop).boxed()
     }
+
+    /// One thread does all the looking. To hand each look to it and back takes three times the wake-ups.
+    fn await_other_names(
+        &self,
+        names: Vec<String>,
+        poll: Duration,
+        more: u32,
+    ) -> BoxFuture<'static, ()> {
+        let (own, (wanted, ended)) = (
+            Self {
+                root: self.root.clone(),
+            },
+            channel::<()>(),
+        );
+        let look = move || {
+            while ended.recv_timeout(poll) == Err(RecvTimeoutError::Timeout)
+                && own.list("").is_ok_and(|it| it == names)
+            {}
+        };
+        let looking = tokio::task::spawn_blocking(look);
+        async move {
+            // A folder that hangs is for the caller's own look to find.
+            _ = tokio::time::timeout(poll * (more + 1) - poll / 2, looking).await;
+            drop(wanted);
+        }
+        .boxed()
+    }
 }
 
 /// Opens a file, creating it and its folders if need be.
@@ -235,4 +262,14 @@ fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 fn naming(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+#[tokio::test]
+async fn a_wait_for_other_names_lasts_until_there_are_some() {
+    let folder = tempfile::tempdir().unwrap();
+    let (disk, poll) = (RealDisk::open(&folder).unwrap(), Duration::from_millis(1));
+    let mut wait = disk.await_other_names(Vec::new(), poll, 60_000);
+    assert!(tokio::time::timeout(20 * poll, &mut wait).await.is_err());
+    disk.write("new", 0, b"").unwrap();
+    assert!(tokio::time::timeout(30_000 * poll, wait).await.is_ok());
 }

@@ -29,6 +29,8 @@ pub(super) struct Folder {
     mended: Option<Instant>,
     /// When the last look that took every document began.
     looked: Option<SystemTime>,
+    /// Its entries, if the last look found nothing that another could take further.
+    pub quiet: Option<Vec<String>>,
     /// Entries that an errand has yet to answer.
     pub answering: BTreeSet<String>,
     /// Since when each marker has had no document, and its date, which shows if it is made again.
@@ -78,6 +80,8 @@ impl Inlet {
         let files = holdings.documents().map(|it| &it.id.name.file);
         let nested = files.filter(|it| it.contains('/') && self.role.reads(it));
         let nested = BTreeSet::from_iter(nested.cloned());
+        let is_flat = nested.is_empty();
+        folder.quiet = None;
         let entries = offload(self.kept.disk(), move |disk| {
             disk.free_bytes()?;
             list(disk, &nested)
@@ -103,6 +107,9 @@ impl Inlet {
             mended?;
             folder.mended = Some(Instant::now());
         }
+        let is_open = |it: &String| it.ends_with(MARKER) || request::is_request(it);
+        let is_quiet = is_flat && folder.strays.is_empty() && !entries.iter().any(is_open);
+        folder.quiet = is_quiet.then_some(entries);
         taken
     }
 

@@ -22,6 +22,8 @@ use crate::{Answer, Document, Holdings, Id, Kept, Name, Sent};
 pub use strays::Stray;
 
 const POLL: Duration = Duration::from_millis(100);
+/// While nothing in the folder awaits anything, so many polls in a row only compare its names.
+const QUIET_POLLS: u32 = 9;
 /// A folder that takes longer than this to look at has hung.
 const LOOK_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -146,7 +148,16 @@ impl Inlet {
         let poll = async {
             loop {
                 self.look().await;
-                sleep(POLL).await;
+                let quiet = self.folder.lock().await.quiet.take();
+                match quiet {
+                    Some(names) => {
+                        self.kept
+                            .disk()
+                            .await_other_names(names, POLL, QUIET_POLLS)
+                            .await
+                    }
+                    None => sleep(POLL).await,
+                }
             }
         };
         let serve = async {

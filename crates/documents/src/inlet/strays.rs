@@ -48,6 +48,10 @@ struct Seen {
 }
 
 impl Strays {
+    pub fn is_empty(&self) -> bool {
+        self.seen.is_empty()
+    }
+
     pub fn explain(&mut self, entry: &str, cause: &str) {
         self.causes.insert(entry.into(), cause.into());
     }
