@@ -16,8 +16,8 @@ use crate::follow::Course;
 use crate::lane::Lane;
 use crate::lapse::Change;
 
-/// How far a setpoint may move, in MVA, before its period gets a new blend. Stores sum these differences.
-const MOST_MOVE: f64 = 0.4 * ALLOWED_MISS;
+/// How far a setpoint may move, in MVA, before its period gets new outputs. Stores sum these differences.
+pub const MOST_MOVE: f64 = 0.4 * ALLOWED_MISS;
 /// The same for each pole's weight.
 const MOST_WEIGHT: f64 = 1e-4;
 

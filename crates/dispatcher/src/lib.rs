@@ -268,7 +268,7 @@ fn carry(
         roomy_from: 1,
         pause,
     };
-    let again = memory.and_then(|it| it.with_blends(|it| course.follow_again(it)));
+    let again = memory.and_then(|it| it.blends.with(|it| course.follow_again(it)));
     again.unwrap_or_else(|| course.or_as_proved(|it| it.follow(&exchanges)))
 }
 

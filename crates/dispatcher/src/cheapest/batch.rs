@@ -33,12 +33,12 @@ impl<'a> Batch<'a> {
         }
     }
 
-    /// Gives the outputs of the first so many `trials`, each with the stores that it leaves.
+    /// Gives the outputs of the first so many `trials`, each with the stores that it leaves and its last stage.
     pub fn settle(
         &mut self,
         start: &Devices<'a>,
         mut trials: Vec<Trial<'a>>,
-    ) -> Vec<(Vec<Complex>, Devices<'a>)> {
+    ) -> Vec<(Vec<Complex>, Devices<'a>, Stage)> {
         let cases = Vec::from_iter(trials.iter().map(|it| (it.period, it.terms.is_firm)));
         let afresh = self.afresh;
         let reserves = LazyCell::new(|| afresh.reserves_of(&cases));
@@ -67,8 +67,8 @@ impl<'a> Batch<'a> {
             let mut held = trial.outputs.clone();
             let spent = devices.keep_limits(trial.period, &mut [(&trial.figures, &mut held)]);
             let is_done =
-                matches!(trial.stage, Stage::Proved | Stage::Known) && spent == [Ok(None)];
-            is_done.then(|| (trial.take_outputs(), devices.clone()))
+                matches!(trial.stage, Stage::Proved(_) | Stage::Known) && spent == [Ok(None)];
+            is_done.then(|| (trial.take_outputs(), devices.clone(), trial.stage))
         };
         trials.into_iter().map_while(kept).collect()
     }
@@ -125,9 +125,9 @@ impl<'a> Batch<'a> {
                     .prove_mended(trial.period, &trial.outputs)
                     .is_ok(),
             };
-            match verdict.is_ok() && is_proved() {
-                true => trial.stage = Stage::Proved,
-                false => trial.refuse(),
+            match verdict {
+                Ok(made) if is_proved() => trial.stage = Stage::Proved(made),
+                _ => trial.refuse(),
             }
         }
     }

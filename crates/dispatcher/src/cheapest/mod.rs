@@ -7,6 +7,7 @@
 
 mod batch;
 mod corridor;
+mod kept;
 mod limits;
 mod market;
 mod offers;
@@ -20,11 +21,13 @@ use grid::{Complex, Day};
 
 use self::batch::Batch;
 use self::corridor::Corridor;
+use self::kept::Kept;
+pub(crate) use self::kept::Proved;
 use self::terms::{Outlook, Terms};
-use self::trial::Trial;
+use self::trial::{Stage, Trial};
 use crate::afresh::Afresh;
 use crate::lapse::Change;
-use crate::{Outputs, Pause};
+use crate::{Memory, Outputs, Pause};
 
 /// Where the stores fall short, they are steered for so many periods before, and then for this many times more.
 const RUN_UP: usize = 6;
@@ -49,6 +52,8 @@ pub struct Request<'a> {
     /// Whether only the first period need be cheap. The others then rejoin the known outputs as soon as they can.
     pub is_brief: bool,
     pub pause: Pause<'a>,
+    /// With one, only the periods that have changed since earlier requests are searched.
+    pub memory: Option<&'a Memory>,
 }
 
 impl<'a> Request<'a> {
@@ -62,6 +67,7 @@ impl<'a> Request<'a> {
             evidence,
             is_brief: false,
             pause: crate::NO_PAUSE,
+            memory: None,
         }
     }
 
@@ -70,11 +76,26 @@ impl<'a> Request<'a> {
     ///
     /// `None` if the stores can't be kept within their limits from there, or the pause ends the search.
     pub fn cheapest(&self, known: &[Vec<Complex>], given: Option<&[Complex]>) -> Option<Outputs> {
+        match self.memory {
+            Some(memory) => memory
+                .cheapest
+                .with(|it| self.search(known, given, Some(it))),
+            None => self.search(known, given, None),
+        }
+    }
+
+    fn search(
+        &self,
+        known: &[Vec<Complex>],
+        given: Option<&[Complex]>,
+        earlier: Option<&mut Proved>,
+    ) -> Option<Outputs> {
         let (day, periods) = (self.day, known.len().min(self.exchanges.len()));
         let outlook = Outlook {
             likely: Corridor::of_likely(day, known),
             known: Corridor::of_known(day, known),
         };
+        let mut kept = earlier.map(|it| Kept::new(self, &outlook, it));
         let changes = vec![Change::Unforeseen(Vec::new()); periods];
         let afresh = Afresh::new(day, self.voltage, &changes, 0);
         let mut batch = Batch::new(self, &afresh);
@@ -93,16 +114,30 @@ impl<'a> Request<'a> {
         let is_inside = |period: usize, stores: &[Devices]| {
             period > 0 && outlook.known.holds(period - 1, stores[period].energies())
         };
+        // A period that is searched moves the stores, so the longer such a run is, the likelier it is to go on.
+        let mut run = 0;
         while outputs.len() < periods {
             (self.pause)().continue_value()?;
             let from = outputs.len();
+            let usable = |period: usize| kept.as_ref().filter(|_| !are_steered[period]);
+            if let Some((own, after)) = usable(from).and_then(|it| it.take(from, &stores[from])) {
+                outputs.push(own);
+                stores.push(after);
+                run = 0;
+                continue;
+            }
+            let is_candidate =
+                |it: &usize| usable(*it).is_some_and(|kept| kept.candidate(*it).is_some());
             let to = periods.min(match self.is_brief {
                 true if is_inside(from, &stores) => {
                     outputs.extend_from_slice(&known[from..periods]);
                     break;
                 }
                 true => from + if from == 0 { 1 } else { REJOINING },
-                false => from + LANES,
+                false => (from + run + 1..periods)
+                    .find(is_candidate)
+                    .unwrap_or(periods)
+                    .min(from + LANES),
             });
             let trial = |period: usize| {
                 let terms = Terms::new(
@@ -111,12 +146,17 @@ impl<'a> Request<'a> {
                     period,
                     [are_steered[period], self.is_firm(period)],
                 );
-                let [p, q] = self.exchanges[period];
-                Trial::new(day, period, terms, (Complex::new(p, q), &known[period]))
+                Trial::new(day, period, terms, (self.target(period), &known[period]))
             };
             let settled = batch.settle(&stores[from], (from..to).map(trial).collect());
             searched += to - from;
-            for (own, after) in settled {
+            run += to - from;
+            for (period, (own, after, stage)) in (from..).zip(settled) {
+                if let (Some(kept), Stage::Proved(made), false) =
+                    (&mut kept, stage, are_steered[period])
+                {
+                    kept.put(period, &stores[period], &own, made);
+                }
                 outputs.push(own);
                 stores.push(after);
             }
@@ -147,6 +187,11 @@ impl<'a> Request<'a> {
             stores.truncate(back + 1);
         }
         Some(outputs)
+    }
+
+    fn target(&self, period: usize) -> Complex {
+        let [p, q] = self.exchanges[period];
+        Complex::new(p, q)
     }
 
     fn is_firm(&self, period: usize) -> bool {

@@ -10,7 +10,7 @@ pub struct Price {
 }
 
 /// Each device's in one period. A store only shifts energy, a machine burns fuel or gives up heat,
-/// and what sun and wind don't give is lost.
+/// and what sun and wind don't give is lost. [Kept outputs](super::kept) rely on these following from the kind alone.
 pub fn of_period(day: &Day, _period: usize) -> Vec<Price> {
     let price = |kind| match kind {
         Kind::Battery | Kind::Charger => [20.0, 20.0],

@@ -107,6 +107,28 @@ impl<'a> Terms<'a> {
         }
     }
 
+    /// For each device, how far its P is above each point at which its [offer](Self::offer) steps, and its
+    /// Q above its plan. The stores must not be steered.
+    pub fn offsets(
+        &self,
+        figures: &Period,
+        before: &Devices,
+        outputs: &[Complex],
+    ) -> Vec<[f64; 6]> {
+        let powers = self.powers(figures, before);
+        let of_device = |(index, device): (usize, &grid::Flexible)| {
+            let (own, plan, [least, most]) = (outputs[index], figures.plan[index], powers[index]);
+            let [low, high] = device.store.map_or([plan.re; 2], |at| {
+                let store = (at, &self.day.stores[at]);
+                (self.outlook.likely).powers(self.period, store, before.energies()[at])
+            });
+            let ends = [least, low.min(plan.re), plan.re, high.max(plan.re), most];
+            let [a, b, c, d, e] = ends.map(|it| own.re - it.max(least).min(most));
+            [a, b, c, d, e, own.im - plan.im]
+        };
+        self.day.devices.iter().enumerate().map(of_device).collect()
+    }
+
     /// Whether outputs are within the `powers`, but for rounding.
     pub fn allow(powers: &[[f64; 2]], outputs: &[Complex]) -> bool {
         let mut pairs = powers.iter().zip(outputs);

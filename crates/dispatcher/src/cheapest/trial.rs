@@ -38,7 +38,8 @@ pub enum Stage {
     Refused,
     /// They make the setpoint, and keep the limits in that flow.
     Found,
-    Proved,
+    /// With the exchange that they make, in MVA.
+    Proved(Complex),
     /// Its outputs are to be the known ones.
     GivenUp,
     Known,

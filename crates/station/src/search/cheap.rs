@@ -1,6 +1,6 @@
 //! Puts the cheapest outputs in the place of those that have shown a schedule to be feasible.
 
-use dispatcher::{NO_PAUSE, Pause, Request};
+use dispatcher::{Memory, NO_PAUSE, Pause, Request};
 use grid::{Complex, Day};
 
 use super::first::{First, Grade};
@@ -19,6 +19,7 @@ pub struct Cheap<'a> {
     /// As [`Request::is_brief`].
     pub is_brief: bool,
     pub pause: Pause<'a>,
+    pub memory: Option<&'a Memory>,
 }
 
 impl<'a> Cheap<'a> {
@@ -27,6 +28,7 @@ impl<'a> Cheap<'a> {
             schedule,
             is_brief: day.network.buses.len() > MOST_BUSES_AT_ONCE,
             pause: NO_PAUSE,
+            memory: None,
         }
     }
 
@@ -46,6 +48,7 @@ impl<'a> Cheap<'a> {
         let request = Request {
             is_brief: self.is_brief,
             pause: self.pause,
+            memory: self.memory,
             ..Request::new(day, &exchanges, self.schedule.evidence.as_ref())
         };
         request.cheapest(known, given).filter(|it| !it.is_empty())

@@ -179,6 +179,7 @@ impl Search {
                     schedule,
                     is_brief: false,
                     pause,
+                    memory: Some(&*self.rest.memory).filter(|_| self.is_whole),
                 };
                 let warn = |it: &Failure| warn(Alarm::of(orders.cycle, &day, it));
                 (self.refine(&day, cheap)).unwrap_or_else(|| self.carry(&day, cheap, warn))

@@ -1,6 +1,7 @@
-//! A series that is verified with a memory of the last one gets the verdict that it would get with none.
+//! A series that is verified with a memory of the last one gets the verdict that it would get with none,
+//! and outputs that are as cheap.
 
-use dispatcher::{Memory, complete, verify_again, verify_while};
+use dispatcher::{Memory, Request, complete, verify_again, verify_while};
 use grid::Day;
 
 use crate::false_passes::longer_day;
@@ -62,5 +63,44 @@ fn no_blend_outlasts_its_forecast_or_the_energy_that_it_needs() {
         let fresh = verify_while(day, own, &setpoints).failure;
         assert!(fresh.is_some());
         assert_eq!(verify_again(day, own, &setpoints, &memory).failure, fresh);
+    }
+}
+
+#[test]
+fn cheapest_outputs_are_kept_only_while_they_are_the_cheapest() {
+    let cheapest = |day: &Day, more: f64, memory: Option<&Memory>| {
+        let (summary, evidence) = full(day).unwrap().into_parts();
+        let plans = summary.periods.iter().map(|it| it.plan);
+        let exchanges = Vec::from_iter(plans.map(|[p, q]| [p + more, q]));
+        let blends = verify_while(day, &evidence, &complete(&summary, &exchanges).unwrap());
+        let request = Request {
+            memory,
+            ..Request::new(day, &exchanges, Some(&evidence))
+        };
+        let outputs = request.cheapest(&blends.outputs, None).unwrap();
+        replay(day, &summary, &exchanges, &outputs, 1.0);
+        outputs
+    };
+    // The store takes as much of the surplus as it has room for, and the sun is curtailed by the rest.
+    let (usual, memory) = (day(&[0.5; PERIODS]), Memory::default());
+    let first = cheapest(&usual, 0.5, Some(&memory));
+    let nudged = cheapest(&usual, 0.5003, Some(&memory));
+    assert!(nudged[0] != first[0] && nudged[2] == first[2] && nudged[9] == first[9]);
+
+    let [mut emptier, mut fuller] = [usual.clone(), usual.clone()];
+    emptier.stores[0].energy *= 0.2;
+    fuller.stores[0].energy *= 1.8;
+    let brighter = day(&[0.6; PERIODS]);
+    for (day, more) in [
+        (&emptier, 0.5),
+        (&fuller, 0.5),
+        (&brighter, 0.5),
+        (&usual, 0.3),
+    ] {
+        cheapest(&usual, 0.5, Some(&memory));
+        let [own, fresh] = [Some(&memory), None].map(|it| cheapest(day, more, it).concat());
+        let apart = own.iter().zip(&fresh).map(|(a, b)| (a - b).norm());
+        let apart = apart.fold(0.0, f64::max) * day.network.base_mva;
+        assert!(apart < 0.01 && fresh != first.concat(), "{more} {apart}");
     }
 }
