@@ -136,6 +136,8 @@ pub struct StationRunner {
     pub(crate) solver: Arc<Solver>,
     /// The day that the agent was given last, and when its gate is due.
     studied: watch::Sender<Option<(Case, Option<jiff::Timestamp>)>>,
+    /// How long the last verification took.
+    verified_in: Mutex<Duration>,
     meter_log: Arc<MeterLog>,
     /// The last reading that was declared.
     metered: watch::Sender<Option<ledger::Fallback>>,

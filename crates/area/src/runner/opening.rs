@@ -154,6 +154,7 @@ impl StationRunner {
             is_stopped: Mutex::default(),
             copying_samples: Mutex::default(),
             solver: solver.into(),
+            verified_in: Mutex::default(),
             studied: watch::Sender::default(),
             metered: watch::Sender::default(),
         });

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
 use certificate::Evidence;
@@ -384,8 +384,13 @@ impl Site for StationRunner {
         }
         self.blocking(move |station| {
             drop(lock(&station.rehearsing));
-            let _turn = station.await_turn(Urgency::Verification);
-            station.check(&setting, delivery, private)
+            // A few areas take ten times the usual, and the last result must not wait for one of those to begin.
+            let mut turn = station.solver.board.claim(*lock(&station.verified_in));
+            turn.await_turn(Urgency::Verification);
+            let began = Instant::now();
+            let checked = station.check(&setting, delivery, private);
+            *lock(&station.verified_in) = began.elapsed();
+            checked
         })
         .await
     }
