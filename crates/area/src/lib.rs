@@ -146,6 +146,7 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
             Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
             never = station.run(jobs, client) => match never {},
             never = station.probe_outputs() => match never {},
+            never = station.release_idle_heap() => match never {},
             never = answer_other => match never {},
             never = server.serve_locally() => match never {},
             stop = upload_archive => stop,

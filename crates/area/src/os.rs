@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::io;
+use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering::Relaxed};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 
@@ -13,6 +14,10 @@ const HUGE_HEAP_BYTES: usize = 256 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Each of glibc's arenas keeps its own peak, but too many threads on one wait for its lock.
 const THREADS_PER_ARENA: usize = 4;
+
+/// Where the part of the heap that is on huge pages starts, and whether some of it has been given back.
+static HUGE_HEAP: AtomicPtr<u8> = AtomicPtr::new(std::ptr::null_mut());
+static IS_RELEASED: AtomicBool = AtomicBool::new(false);
 
 /// Puts the heap on huge pages, and keeps it between summaries. Call before any thread starts.
 #[allow(unsafe_code)]
@@ -31,12 +36,39 @@ pub fn prepare_heap(threads: usize) {
             let start = room
                 .as_mut_ptr()
                 .map_addr(|at| at.next_multiple_of(HUGE_PAGE_BYTES));
+            HUGE_HEAP.store(start, Relaxed);
             libc::madvise(
                 start.cast(),
                 HUGE_HEAP_BYTES - HUGE_PAGE_BYTES,
                 libc::MADV_HUGEPAGE,
             );
         }
+    }
+}
+
+/// Gives the heap's free pages back to the kernel, if it has over so many bytes of them between its blocks.
+#[allow(unsafe_code)]
+pub fn release_heap(spare_bytes: usize) {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: neither call takes a pointer.
+    unsafe {
+        let heap = libc::mallinfo2();
+        if !HUGE_HEAP.load(Relaxed).is_null() && heap.fordblks - heap.keepcost > spare_bytes {
+            // The room at its end stays mapped, and so keeps its advice.
+            libc::malloc_trim(2 * HUGE_HEAP_BYTES);
+            IS_RELEASED.store(true, Relaxed);
+        }
+    }
+}
+
+/// Puts it back on huge pages after that, which a summary is a twentieth faster on. Kernels before 6.1 can't.
+#[allow(unsafe_code)]
+pub fn regain_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    if IS_RELEASED.swap(false, Relaxed) {
+        let (start, bytes) = (HUGE_HEAP.load(Relaxed), HUGE_HEAP_BYTES - HUGE_PAGE_BYTES);
+        // SAFETY: this advice too changes only how the kernel backs the heap.
+        unsafe { libc::madvise(start.cast(), bytes, libc::MADV_COLLAPSE) };
     }
 }
 

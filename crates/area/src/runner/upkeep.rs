@@ -11,9 +11,13 @@ use station::state::TICK;
 use tokio::time::{sleep, timeout};
 
 use super::StationRunner;
+use crate::os::release_heap;
 
 /// How long the status file may lag while a summary is being worked on.
 const PASSING: Duration = Duration::from_millis(500);
+/// An area that has made no summary for this long gives its free heap back, if that is over this much.
+const IDLE: Duration = Duration::from_secs(30);
+const SPARE_WHILE_IDLE: usize = 4 << 20;
 
 impl StationRunner {
     pub(super) fn warn(&self, topic: &str, text: Option<String>) {
@@ -32,6 +36,16 @@ impl StationRunner {
                 self.warn("certificate", is_near.then_some(text));
             }
             sleep(Duration::from_mins(1)).await;
+        }
+    }
+
+    pub(crate) async fn release_idle_heap(self: &Arc<Self>) -> Infallible {
+        let mut securing = self.solver.securing.subscribe();
+        loop {
+            while timeout(IDLE, securing.changed()).await.is_ok() {}
+            self.blocking(|it| it.solver.unless_at_work(|| release_heap(SPARE_WHILE_IDLE)))
+                .await;
+            securing.changed().await.ok();
         }
     }
 

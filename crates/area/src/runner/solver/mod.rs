@@ -8,6 +8,7 @@ mod pace;
 mod pages;
 mod quota_budget;
 
+use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -46,6 +47,10 @@ const ALLOWED: [Duration; 2] = [Duration::from_secs(1), Duration::from_mins(1)];
 const LOOK: Duration = Duration::from_millis(200);
 /// How often a coarse summary is made again, for a reading that came meanwhile and is outside it.
 const MOST_AGAIN: usize = 3;
+
+/// After a long summary, an area with more free heap than this gives it back, for the others that are making
+/// theirs. To take it again costs the next summary about a millisecond for each megabyte.
+const SPARE_IN_A_RUSH: usize = 32 << 20;
 
 pub struct Solver {
     /// How many proofs' pages are being synced.
@@ -146,6 +151,7 @@ impl Solver {
         std::thread::spawn(move || {
             crate::os::work_in_background();
             let is_abandoned = || sender.is_closed();
+            let was_long = Cell::new(false);
             let attempt = |coarse| {
                 let claim = solver.board.claim(effort.time_left());
                 let pace = Pace::new(claim, effort, outlook, &is_abandoned);
@@ -156,6 +162,7 @@ impl Solver {
                         .get_or_create(&[("cause", cause.name())])
                         .inc();
                 }
+                was_long.set(lock(&pace.causes).len() > SHORT_RUN);
                 let full = full?;
                 // Waiting for the disk takes no turn.
                 drop(pace);
@@ -176,6 +183,9 @@ impl Solver {
             sender.send(outcome).ok();
             if let Some(mut warm) = warm {
                 lock(&solver.notebook).note(&mut warm);
+                if was_long.get() {
+                    crate::os::release_heap(SPARE_IN_A_RUSH);
+                }
             }
         });
         let crashed = |_| Err(anyhow::anyhow!("the summariser stopped unexpectedly"));
@@ -185,6 +195,13 @@ impl Solver {
         let (proof, full, case) = outcome.map_err(|error| format!("{error:#}"))?;
         *cover = Some(Cover::proved(&case, full.into_parts()));
         Ok(proof)
+    }
+
+    /// Does nothing while a summary is being made.
+    pub fn unless_at_work(&self, work: impl FnOnce()) {
+        if let Ok(_idle) = self.warm.try_lock() {
+            work();
+        }
     }
 
     /// Removes the pages that nothing needs, in the background.
@@ -227,6 +244,7 @@ impl Solver {
         self.packs.remove_unused();
         pace.set_up();
         pace.await_turn()?;
+        crate::os::regain_heap();
         lock(&self.notebook).restore(&mut warm);
         let spool = self.packs.spool();
         // A coarse summary has no room beside a store that its plan fills, so it would only be made twice.
