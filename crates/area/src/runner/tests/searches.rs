@@ -294,7 +294,7 @@ fn work_at_leisure_stays_out_of_the_gaps_in_a_rush() {
 
 #[tokio::test]
 async fn a_draft_gives_no_outputs_and_its_verdict_counts_for_no_other_input() {
-    let (rig, now) = (Rig::new(), setting(0));
+    let (rig, now) = (Rig::with_readings(), setting(0));
     let station = &rig.station;
     let case = station.input(&now).await.study.unwrap().day;
     let proof = station.summarise(&case, None).await.unwrap();
