@@ -10,6 +10,7 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use rustix::fs::{Advice, FallocateFlags, fadvise};
 use rustix::io::Errno;
@@ -174,18 +175,19 @@ impl Disk for RealDisk {
         poll: Duration,
         more: u32,
     ) -> BoxFuture<'static, ()> {
-        let (own, (wanted, ended)) = (
-            Self {
-                root: self.root.clone(),
-            },
-            channel::<()>(),
-        );
+        let root = self.root.clone();
+        let ((wanted, ended), (looks, looking)) = (channel::<()>(), oneshot::channel::<()>());
         let look = move || {
+            let own = Self { root };
             while ended.recv_timeout(poll) == Err(RecvTimeoutError::Timeout)
                 && own.list("").is_ok_and(|it| it == names)
             {}
+            drop(looks);
         };
-        let looking = tokio::task::spawn_blocking(look);
+        // One of tokio's would keep a paused clock from moving on.
+        if std::thread::Builder::new().spawn(look).is_err() {
+            return tokio::time::sleep(poll).boxed();
+        }
         async move {
             // A folder that hangs is for the caller's own look to find.
             _ = tokio::time::timeout(poll * (more + 1) - poll / 2, looking).await;
