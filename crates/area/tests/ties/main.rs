@@ -354,6 +354,10 @@ async fn a_waiting_switch_of_a_tie_that_has_gone_is_dropped() {
     let admin = rig.client("admin:admin");
     admin.call(ledger::RemoveTie { tie, note }).await.unwrap();
     rig.report("b", before_noon(9));
+    // Until its sender has an answer, a new process may judge the report afresh, and by the new config.
+    let is_answer = |name: &str| name.starts_with("ties@") && name.ends_with(".ack");
+    let names = || std::fs::read_dir(rig.path("")).unwrap().flatten();
+    until(|| names().any(|it| is_answer(&it.file_name().to_string_lossy()))).await;
     until(|| is_journalled(&rig, before_noon(9))).await;
     rig.stop_area().await;
     rig.run_area_with(Vec::new());
