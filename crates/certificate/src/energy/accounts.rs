@@ -2,7 +2,7 @@
 
 use std::array::from_fn;
 
-use grid::Day;
+use grid::{Day, Kind};
 
 use super::rounding::{in_few_ratios, round_up};
 use super::{Classes, Gains, Headroom, Layout, MOST_POLES, PerClass};
@@ -78,14 +78,13 @@ impl Accounts {
                 Vec::from_iter(frame.allowances(side).iter().map(|&it| -f64::from(it)))
             };
             let spent = stores.classes.fit(frames.iter().map(spent), 0.0);
-            for ((entries, held), spent) in entries.iter_mut().zip(held).zip(spent) {
+            let periods = entries.iter_mut().zip(held).zip(spent).enumerate();
+            for (period, ((entries, held), spent)) in periods {
                 for (class, size) in stores.sizes.into_iter().enumerate().take(classes) {
                     let step = (GRANT_STEP * size).log2().floor().exp2();
-                    let least = if held[class] < -LEAST_DEBT {
-                        f64::MIN
-                    } else {
-                        0.0
-                    };
+                    let owes = held[class] < -LEAST_DEBT
+                        || side == 0 && held[class] < NOISE && stores.awaits_end(class, period);
+                    let least = if owes { f64::MIN } else { 0.0 };
                     let total = ((held[class] - NOISE).max(least) * size / step).floor() * step;
                     entries[side].grant[class] = total - granted[class];
                     entries[side].usage[class] = round_up(0.0 - spent[class] * size);
@@ -211,6 +210,19 @@ impl<'a> Stores<'a> {
             classes,
             sizes,
             headroom: Headroom::new(day, &baselines).less(&frames[0].play),
+        })
+    }
+
+    /// Whether an end charge bounds some battery of a class after a period, and the baseline leaves that to the
+    /// poles. They must then find a reading's noise too.
+    fn awaits_end(&self, class: usize, period: usize) -> bool {
+        let last = self.frames[self.frames.len() - 1];
+        let stores = self.day.stores.iter().zip(&*last.baseline);
+        (stores.zip(&last.patterns[class])).any(|((store, &output), &energy)| {
+            energy > 0.0
+                && output == 0.0
+                && self.day.devices[store.device].kind == Kind::Battery
+                && store.energy_min[period] > store.energy_min[0]
         })
     }
 
