@@ -1,8 +1,9 @@
 //! Takes a fleet's areas through a cold start, their first weather update and some calm cycles, on one thread.
-//! In each cycle an area trades against a day of prices, and follows the first period.
+//! In each cycle an area trades against a day of prices, and follows the first period's cheapest outputs.
 //!
-//! `cargo run --release -p flexgate-summariser --example calm CALM_CYCLES AREA...`
+//! `cargo run --release -p flexgate-summariser --example calm CALM_CYCLES MOVE_PRICE AREA...`
 //!
+//! An area that asks 10 for each MWh off its plan cycles its stores hard, and one that asks 60 mostly keeps to it.
 //! It prints a row for each summary. The forecasts need 96 rows more than there are calm cycles.
 
 use std::error::Error;
@@ -10,12 +11,12 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use certificate::{Accounts, Spool};
+use dispatcher::Request;
 use flexgate_summariser::{Cause, Run, Settings, WarmStart};
 use grid::{Area, Conditions, Day};
 use summary::Summary;
 
 const PERIODS: usize = 96;
-const MOVE_PRICE: f64 = 10.0;
 /// Two days' prices, by the hour.
 const SHAPES: [&[(f64, f64)]; 2] = [
     &[
@@ -41,14 +42,16 @@ const SHAPES: [&[(f64, f64)]; 2] = [
 fn main() -> Result<(), Box<dyn Error>> {
     let mut args = std::env::args().skip(1);
     let cycles: usize = args.next().ok_or("give the cycles first")?.parse()?;
+    let move_price: f64 = args.next().ok_or("give the price of a move")?.parse()?;
     println!("area step ms proved size spread error first_error value rolling causes");
     for folder in args {
-        play(Path::new(&folder), cycles).map_err(|error| format!("{folder}: {error}"))?;
+        play(Path::new(&folder), cycles, move_price)
+            .map_err(|error| format!("{folder}: {error}"))?;
     }
     Ok(())
 }
 
-fn play(path: &Path, cycles: usize) -> Result<(), Box<dyn Error>> {
+fn play(path: &Path, cycles: usize, move_price: f64) -> Result<(), Box<dyn Error>> {
     let name = path
         .file_name()
         .ok_or("give area folders")?
@@ -73,10 +76,10 @@ fn play(path: &Path, cycles: usize) -> Result<(), Box<dyn Error>> {
             continue;
         }
         let prices = prices(&day, shape);
-        let setpoints = trade(summary, &prices).ok_or("no trade was found")?;
+        let setpoints = trade(summary, &prices, move_price).ok_or("no trade was found")?;
         let gain = |period: usize, against: f64| {
             let (p, plan) = (setpoints[period][0], summary.periods[period].plan[0]);
-            0.25 * (prices[period] * (against - p) - MOVE_PRICE * (p - plan).abs())
+            0.25 * (prices[period] * (against - p) - move_price * (p - plan).abs())
         };
         let value: f64 = (0..PERIODS)
             .map(|it| gain(it, summary.periods[it].plan[0]))
@@ -99,8 +102,14 @@ fn play(path: &Path, cycles: usize) -> Result<(), Box<dyn Error>> {
             "{name} {step} {ms:.2} {proved} {size:.4} {spread:.4} {:.5} {first_error:.5} {value:.2} {rolling:.2} {causes}",
             errors[PERIODS / 2],
         );
-        let outputs = dispatcher::verify(&day, certified.evidence(), &setpoints);
-        let outputs = outputs.map_err(|failure| format!("step {step}: {failure:?}"))?;
+        let blends = dispatcher::verify(&day, certified.evidence(), &setpoints);
+        let blends = blends.map_err(|failure| format!("step {step}: {failure:?}"))?;
+        let exchanges = Vec::from_iter(setpoints.iter().map(|it| [it[0], it[1]]));
+        let request = Request {
+            is_brief: true,
+            ..Request::new(&day, &exchanges, Some(certified.evidence()))
+        };
+        let outputs = request.cheapest(&blends, None).unwrap_or(blends);
         (conditions.start, conditions.stores) = (day.time(1), day.stores_after(&outputs[0]));
     }
     Ok(())
@@ -134,7 +143,7 @@ fn prices(day: &Day, shape: &[(f64, f64)]) -> Vec<f64> {
 }
 
 /// The best series at these prices.
-fn trade(summary: &Summary, prices: &[f64]) -> Option<Vec<Vec<f64>>> {
+fn trade(summary: &Summary, prices: &[f64], move_price: f64) -> Option<Vec<Vec<f64>>> {
     let (mut rows, width) = (
         linear::Rows::default(),
         summary.periods[0].columns.len() + 1,
@@ -147,7 +156,7 @@ fn trade(summary: &Summary, prices: &[f64]) -> Option<Vec<Vec<f64>>> {
         }
         rows.push([(first, 1.0), (moved, -1.0)], period.plan[0]);
         rows.push([(first, -1.0), (moved, -1.0)], -period.plan[0]);
-        (costs[first], costs[moved]) = (0.25 * prices[index], 0.25 * MOVE_PRICE);
+        (costs[first], costs[moved]) = (0.25 * prices[index], 0.25 * move_price);
         // As the scheduler does, it spends no energy for nothing.
         costs[first + 2] = 1e-3;
     }

@@ -5,7 +5,9 @@
 //! idle and chargers keep to their plan, whatever they hold, and the poles do the rest.
 //!
 //! A new baseline calls for a new proof. So a levelling that an earlier run has begun goes on as it was,
-//! and only what it would leave undone is added, in as few periods as the pace allows.
+//! and only what it would leave undone is added, in [a few periods](openings) that all stores share.
+
+mod openings;
 
 use std::cell::OnceCell;
 
@@ -14,6 +16,7 @@ use grid::{Day, Kind};
 
 use crate::classes::Fleet;
 use crate::debt;
+use openings::Arrears;
 
 /// A store within this share of its patterns is level enough, so a slight noise moves no baseline.
 const LEVEL: f64 = 0.004;
@@ -23,6 +26,8 @@ const END_PACE: f64 = 0.5;
 /// that fell with what is left would never end, where every cycle starts afresh.
 const LEVELLING_PACE: f64 = 0.4;
 const MOST_PERIODS: f64 = 16.0;
+/// The most of its power at which it makes up for what was left undone. The poles need the rest.
+const MOST_PACE: f64 = 0.9;
 /// A battery that is nearer to a limit than so many periods of its power leaves at once.
 const CLEAR: f64 = 2.0;
 const FITTING_ROUNDS: usize = 24;
@@ -65,6 +70,30 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
             .filter(|it| it.abs() > LEVEL * member.total)
             .unwrap_or(0.0)
     };
+    // How much more of a `surplus` a store can lose in a period, beside what it has begun.
+    let room = |member: &Member, surplus: f64, period: usize| {
+        let (index, store) = (member.store, &day.stores[member.store]);
+        let (way, (least, most)) = (surplus.signum(), day.range(period, store.device));
+        let end = if way > 0.0 { most } else { least };
+        let [rest, begun, end] =
+            [at_rest(index, period), begun(index, period), end].map(|it| way * store.drain(it));
+        (end.min(rest + MOST_PACE * member.power) - begun).max(0.0)
+    };
+    let is_fresh = fleet.begun.is_empty();
+    let mut are_open = vec![is_fresh; day.periods];
+    if !is_fresh {
+        let off_level = members.iter().map(|it| (it, surplus(it)));
+        let arrears = off_level.filter(|it| it.1 != 0.0).map(|(member, surplus)| {
+            let room = |period: usize| match fixed[period] {
+                true => 0.0,
+                false => room(member, surplus, period) / member.total,
+            };
+            Arrears::new(surplus.abs() / member.total, day.periods / 2, room)
+        });
+        for period in openings::choose(arrears.collect()) {
+            are_open[period] = true;
+        }
+    }
     for member in &members {
         let (index, store) = (member.store, &day.stores[member.store]);
         let (mut energy, device) = (store.energy, &day.devices[store.device]);
@@ -80,7 +109,7 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
                     let later = (day.periods - 1 - period) as f64;
                     least = least.max(end_charge(store) - END_PACE * member.power * later);
                 }
-                if surplus == 0.0
+                if (surplus == 0.0 || !are_open[period])
                     && (least..=store.energy_max[period]).contains(&(energy - resting))
                 {
                     (*output, energy) = (begun(index, period), energy - resting);
@@ -96,7 +125,11 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
                 } else {
                     0.0
                 };
-                let fastest = pace.max(clear).min(member.power);
+                let fastest = match (is_fresh, are_open[period]) {
+                    (true, _) => pace.max(clear).min(member.power),
+                    (false, true) => room(member, surplus, period),
+                    (false, false) => 0.0,
+                };
                 let after = energy - resting - surplus.clamp(-fastest, fastest);
                 let drain = energy - after.max(least).min(store.energy_max[period]);
                 *output = begun(index, period);
