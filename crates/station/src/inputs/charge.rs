@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use documents::{Document, Id, Revision};
+use documents::{Document, Id};
 use grid::table::{Row, Table};
 use grid::{Device, Kind};
 use jiff::{SignedDuration, Timestamp};
@@ -53,8 +53,12 @@ impl Stores {
     }
 
     pub fn get(&self, id: &str) -> Option<&Device> {
+        Some(&self.devices[self.places[self.position(id)?]])
+    }
+
+    fn position(&self, id: &str) -> Option<usize> {
         let found = (self.places).binary_search_by_key(&id, |it| &self.devices[*it].id);
-        Some(&self.devices[self.places[found.ok()?]])
+        found.ok()
     }
 }
 
@@ -75,14 +79,23 @@ pub struct Delivered {
     pub rows: Rows,
 }
 
+/// What they say of one store.
+pub struct Filed {
+    /// Its row in the highest document that has one.
+    pub last: Reading,
+    pub document: Arc<Delivered>,
+    /// Its latest reading, and the document with that.
+    pub latest: Option<((Timestamp, f64), Arc<Delivered>)>,
+}
+
 /// What the accepted documents say together.
 #[derive(Default)]
 pub struct Charges {
     pub stores: Arc<Stores>,
     /// In rising revision.
     pub documents: Vec<Arc<Delivered>>,
-    /// By store, the places of the highest document with a row for it, and of its latest reading's.
-    places: BTreeMap<String, (usize, Option<usize>)>,
+    /// For each of the `stores`.
+    filed: Vec<Option<Filed>>,
     /// The places of those that still say something, and of the highest.
     in_use: BTreeSet<usize>,
     /// The latest reading that was taken to be in the past, and the earliest in the future. A clock that is
@@ -146,22 +159,43 @@ impl Charges {
     }
 
     fn of(stores: Arc<Stores>, documents: Vec<Arc<Delivered>>, arrivals: &Arrivals) -> Self {
-        let mut best = BTreeMap::<&String, (usize, Option<_>)>::new();
-        for (place, document) in documents.iter().enumerate() {
-            for (id, row) in &document.rows.by_store {
-                let rank = (row.as_ref().ok()).map(|it| (!arrivals.is_future(it.0), it.0, place));
-                let own = best.entry(id).or_default();
-                *own = (place, own.1.max(rank));
+        // Stores and rows are both in order of id.
+        let mut rows = Vec::from_iter(
+            documents
+                .iter()
+                .map(|it| it.rows.by_store.iter().peekable()),
+        );
+        let mut in_use = BTreeSet::new();
+        let file = |store: &Device| {
+            let (mut last, mut latest) = (None, None::<(_, _, _)>);
+            for (place, rows) in rows.iter_mut().enumerate() {
+                let Some((_, row)) = rows.next_if(|it| *it.0 == store.id) else {
+                    continue;
+                };
+                last = Some((place, row));
+                if let Ok(reading @ (time, _)) = *row
+                    && let rank = (!arrivals.is_future(time), time)
+                    && latest.is_none_or(|(best, ..)| best <= rank)
+                {
+                    latest = Some((rank, reading, place));
+                }
             }
-        }
-        let places = (best.into_iter()).map(|(id, it)| (id.clone(), (it.0, it.1.map(|it| it.2))));
-        let places = BTreeMap::from_iter(places);
-        let in_use = places.values().flat_map(|it| [Some(it.0), it.1]);
+            let mut used = |place: usize| {
+                in_use.insert(place);
+                documents[place].clone()
+            };
+            last.map(|(place, row)| Filed {
+                last: row.clone(),
+                document: used(place),
+                latest: latest.map(|(_, reading, place)| (reading, used(place))),
+            })
+        };
+        let filed = stores.iter().map(file).collect();
         let all = documents.iter().enumerate();
         let others = all.flat_map(|(place, it)| it.rows.others.iter().map(move |id| (id, place)));
         let others = BTreeSet::from_iter(BTreeMap::from_iter(others).into_values());
-        let others = others.into_iter().rev().take(MOST_OF_OTHERS).map(Some);
-        let in_use = in_use.chain(others).chain([documents.len().checked_sub(1)]);
+        in_use.extend(others.into_iter().rev().take(MOST_OF_OTHERS));
+        in_use.extend(documents.len().checked_sub(1));
         let rows = documents.iter().flat_map(|it| it.rows.by_store.values());
         let times = rows.flatten().map(|it| it.0);
         let divide = [
@@ -170,9 +204,9 @@ impl Charges {
         ];
         Self {
             stores,
-            in_use: in_use.flatten().collect(),
+            in_use,
             documents,
-            places,
+            filed,
             divide,
             cycle: arrivals.known.cycle,
         }
@@ -191,10 +225,10 @@ impl Charges {
         self.in_use.iter().map(|place| &*self.documents[*place])
     }
 
-    /// A store's row in the highest document that has one.
-    pub fn last_row(&self, store: &str) -> Option<(&Delivered, &Reading)> {
-        let document = &self.documents[self.places.get(store)?.0];
-        Some((document, &document.rows.by_store[store]))
+    pub fn by_store(&self) -> impl Iterator<Item = (&Device, Option<&Filed>)> {
+        self.stores
+            .iter()
+            .zip(self.filed.iter().map(Option::as_ref))
     }
 
     /// Whether it has a store's latest reading, and came after a higher revision whose bad row idles that store.
@@ -203,23 +237,22 @@ impl Charges {
             return false;
         };
         let own = &self.documents[place];
-        own.rows.by_store.keys().any(|store| {
-            let is_earlier = |it: &Delivered| it.sighting.delivered < own.sighting.delivered;
-            self.places[store].1 == Some(place)
-                && (self.last_row(store)).is_some_and(|(it, row)| row.is_err() && is_earlier(it))
+        self.filed.iter().flatten().any(|filed| {
+            filed.latest.iter().any(|it| Arc::ptr_eq(&it.1, own))
+                && filed.last.is_err()
+                && filed.document.sighting.delivered < own.sighting.delivered
         })
     }
 
-    pub fn latest(&self, store: &str) -> Option<(Revision, (Timestamp, f64))> {
-        let document = &self.documents[self.places.get(store)?.1?];
-        let reading = document.rows.by_store[store].clone().ok()?;
-        Some((document.id.name.revision, reading))
+    pub fn latest(&self, store: &str) -> Option<(Timestamp, f64)> {
+        let filed = self.filed[self.stores.position(store)?].as_ref()?;
+        Some(filed.latest.as_ref()?.0)
     }
 
     pub fn remarks(&self) -> impl Iterator<Item = &String> {
         let has_last_row = |place: &usize| {
-            let mut stores = self.documents[*place].rows.by_store.keys();
-            place + 1 == self.documents.len() || stores.any(|id| self.places[id].0 == *place)
+            let is_last = |it: &Filed| Arc::ptr_eq(&it.document, &self.documents[*place]);
+            place + 1 == self.documents.len() || self.filed.iter().flatten().any(is_last)
         };
         let places = self.in_use.iter().copied();
         let places = places.filter(|it| !self.documents[*it].rows.remarks.is_empty());

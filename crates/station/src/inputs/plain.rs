@@ -47,7 +47,7 @@ pub fn files_in_force(holdings: &Holdings) -> Result<Files, String> {
     files.extend(meter.map(|it| (METER.into(), it.to_file())));
 
     let stores = state.charges.stores.iter().filter_map(|store| {
-        let (_, (time, mwh)) = state.charges.latest(&store.id)?;
+        let (time, mwh) = state.charges.latest(&store.id)?;
         Some([Cell::Time(time), Cell::Text(&store.id), Cell::Number(mwh)])
     });
     let switches = accepted(TIE_SWITCHES).flat_map(|it| ties::parse(&it.bytes, |_| true));

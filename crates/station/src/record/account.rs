@@ -134,42 +134,23 @@ impl Account {
         gaps
     }
 
-    /// What to add to a store's reading, for its state at `start`. `None` is a reading from before
-    /// the whole account.
-    ///
-    /// If outputs changed within that period, it is the state from which the last of them would
-    /// have led, in a whole period, to where the store will end.
-    pub fn gain(&self, id: &str, read_at: Option<Timestamp>, start: Timestamp) -> Gain {
+    /// The way from readings of one time to the states at `start`. `None` is a time before the whole account.
+    pub fn projection(&self, read_at: Option<Timestamp>, start: Timestamp) -> Projection<'_> {
         let end = start + PERIOD;
-        let booked = self.sum(id, |span| {
-            passed(span, end)
-                - passed(span, read_at.unwrap_or(span.start))
-                - f64::from(span.end == end)
-        });
-        let unread = self.long_ago.0.get(id).filter(|_| read_at.is_none());
-        booked + unread.copied().unwrap_or_default()
-    }
-
-    /// How much of [`Self::gain`] a battery that was read at `mwh` had no room for, or lacked if negative.
-    /// The last outputs of the period at `start` are left out, since they may yet be replaced.
-    pub fn spilled(
-        &self,
-        battery: &Device,
-        (read_at, mwh): (Timestamp, f64),
-        start: Timestamp,
-    ) -> f64 {
-        let (least, most) = (battery.energy_min.min(0.0), battery.energy_max);
-        let (mut held, mut spilled) = (mwh, 0.0);
-        for (span, gains) in self.stretches().filter(|it| it.0.end < start + PERIOD) {
-            let share = passed(&span, span.end) - passed(&span, read_at);
-            let wanted = held + gains.get(&battery.id).map_or(0.0, |it| it.mwh * share);
-            held = wanted.min(most.max(held)).max(least.min(held));
-            spilled += wanted - held;
+        let since = |span: &Range<Timestamp>| {
+            passed(span, end) - passed(span, read_at.unwrap_or(span.start))
+        };
+        let booked = self.shares(|span| since(span) - f64::from(span.end == end));
+        let settled = self.shares(|span| if span.end < end { since(span) } else { 0.0 });
+        Projection {
+            read_at,
+            booked: booked.collect(),
+            settled: settled.collect(),
+            unread: Some(&*self.long_ago.0).filter(|_| read_at.is_none()),
         }
-        spilled
     }
 
-    /// How much less and how much more than [`Self::gain`] the gaps may have brought.
+    /// How much less and how much more than [`Projection::gain`] the gaps may have brought.
     pub fn doubt(&self, store: &Device, read_at: Option<Timestamp>, start: Timestamp) -> [f64; 2] {
         let recent = self.unseen(store, read_at.unwrap_or(Timestamp::MIN)..start + PERIOD);
         let long_ago = self.long_ago.1.div_duration_f64(PERIOD) * f64::from(read_at.is_none());
@@ -198,7 +179,8 @@ impl Account {
         let mut sum = Unseen::default();
         for gap in within.filter(|it| !it.is_empty()) {
             let periods = passed(&gap, gap.end);
-            let booked = self.sum(&store.id, |it| passed(it, gap.end) - passed(it, gap.start));
+            let shares = self.shares(|it| passed(it, gap.end) - passed(it, gap.start));
+            let booked = total(&store.id, shares);
             let doubt = doubt(store, periods, booked.mwh);
             sum = Unseen {
                 periods: sum.periods + periods,
@@ -209,12 +191,13 @@ impl Account {
         sum
     }
 
-    fn sum(&self, id: &str, share: impl Fn(&Range<Timestamp>) -> f64) -> Gain {
-        let parts = self.stretches().filter_map(|(span, gains)| {
-            let share = Some(share(&span)).filter(|it| *it != 0.0)?;
-            Some(*gains.get(id)? * share)
-        });
-        parts.sum()
+    /// The stretches that have a `share`, with it.
+    fn shares(
+        &self,
+        share: impl Fn(&Range<Timestamp>) -> f64,
+    ) -> impl Iterator<Item = (f64, &Gains)> {
+        let all = self.stretches().map(move |it| (share(&it.0), &**it.1));
+        all.filter(|it| it.0 != 0.0)
     }
 
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
@@ -225,6 +208,42 @@ impl Account {
         let (gains, gaps) = self.long_ago.clone();
         booked.chain([Entry::Gaps(self.gaps.clone()), Entry::LongAgo(gains, gaps)])
     }
+}
+
+/// Most stores are read at one time, and so share the few stretches that lie between it and a day's start.
+pub struct Projection<'a> {
+    pub read_at: Option<Timestamp>,
+    /// Each with its share. The second leaves out the day's last outputs, since they may yet be replaced.
+    booked: Vec<(f64, &'a Gains)>,
+    settled: Vec<(f64, &'a Gains)>,
+    unread: Option<&'a Gains>,
+}
+
+impl Projection<'_> {
+    /// What to add to a store's reading.
+    ///
+    /// If outputs changed within the first period, it gives the state from which the last of them would
+    /// have led, in a whole period, to where the store will end.
+    pub fn gain(&self, id: &str) -> Gain {
+        let unread = self.unread.and_then(|it| it.get(id).copied());
+        total(id, self.booked.iter().copied()) + unread.unwrap_or_default()
+    }
+
+    /// How much of that a battery that was read at `mwh` had no room for, or lacked if negative.
+    pub fn spilled(&self, battery: &Device, mwh: f64) -> f64 {
+        let (least, most) = (battery.energy_min.min(0.0), battery.energy_max);
+        let (mut held, mut spilled) = (mwh, 0.0);
+        for (share, gains) in &self.settled {
+            let wanted = held + gains.get(&battery.id).map_or(0.0, |it| it.mwh * share);
+            held = wanted.min(most.max(held)).max(least.min(held));
+            spilled += wanted - held;
+        }
+        spilled
+    }
+}
+
+fn total<'a>(id: &str, shares: impl Iterator<Item = (f64, &'a Gains)>) -> Gain {
+    (shares.filter_map(|(share, gains)| Some(*gains.get(id)? * share))).sum()
 }
 
 /// The sum stays. Only a reading from within the two is then carried forward less exactly.
@@ -264,7 +283,12 @@ mod tests {
         let mut account = Account::default();
         account.book(at("10:00"), at("10:00"), gain(0.75));
         account.book(at("10:15"), at("10:15"), gain(-0.125));
-        let project = |read_at, time| 1.0 + account.gain("b", Some(at(read_at)), at(time)).mwh;
+        let project = |read_at, time| {
+            1.0 + account
+                .projection(Some(at(read_at)), at(time))
+                .gain("b")
+                .mwh
+        };
         assert_eq!(project("10:10", "10:30"), 1.125);
         assert_eq!(project("09:00", "11:00"), 1.625);
         assert_eq!(project("10:30", "10:30"), 1.0);
@@ -280,10 +304,13 @@ mod tests {
             account.sum_up(start - PERIOD * 9);
         }
         assert!(account.stretches().count() < 12);
-        assert_eq!(account.gain("b", None, at("10:00")).mwh, 10.0);
+        assert_eq!(account.projection(None, at("10:00")).gain("b").mwh, 10.0);
         account.book(at("09:45"), at("09:45") + PERIOD * 3 / 4, Arc::default());
         assert_eq!(
-            account.gain("b", Some(at("09:45")), at("10:00")).mwh,
+            account
+                .projection(Some(at("09:45")), at("10:00"))
+                .gain("b")
+                .mwh,
             0.1875
         );
     }
@@ -298,6 +325,6 @@ mod tests {
             account.book(start, from, gains.clone().into());
         }
         assert!(account.stretches().count() <= LEAST_STRETCHES);
-        assert!((account.gain("b", Some(start), at("10:15")).mwh - 0.5).abs() < 1e-9);
+        assert!((account.projection(Some(start), at("10:15")).gain("b").mwh - 0.5).abs() < 1e-9);
     }
 }

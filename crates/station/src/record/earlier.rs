@@ -219,7 +219,7 @@ fn a_live_state_of_the_third_release_is_read_whole() {
             .map(|it| it.start)
             .eq([at("09:30:00"), at("09:45:00")])
     );
-    let gain = |id| record.account.gain(id, None, at("09:45:00")).mwh;
+    let gain = |id| record.account.projection(None, at("09:45:00")).gain(id).mwh;
     assert!(
         (gain("a") + 1.109906647 / 4.0).abs() < 1e-5,
         "{}",

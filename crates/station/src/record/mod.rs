@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use summary::Digest;
 
-pub use account::{Account, Unseen};
+pub use account::{Account, Projection, Unseen};
 pub use arrivals::{Aged, Arrivals};
 pub use control::{Carriers, Control};
 use gain::Gains;

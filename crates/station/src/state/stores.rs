@@ -12,10 +12,12 @@ use jiff::Timestamp;
 use super::State;
 use super::booking::may_be_clipped;
 use crate::clock::{Sighting, TOLERANCE};
-use crate::inputs::charge::{Charges, Delivered, LONGEST_PROJECTION, Reading, Rows, in_future};
+use crate::inputs::charge::{
+    Charges, Delivered, Filed, LONGEST_PROJECTION, Reading, Rows, in_future,
+};
 use crate::inputs::{CHARGE, Inputs};
 use crate::record::gain::{Gain, Gains};
-use crate::record::{ChargeSamples, Entry, Gauges, Record, Source, Unseen};
+use crate::record::{ChargeSamples, Entry, Gauges, Projection, Record, Source, Unseen};
 use crate::search::Case;
 
 /// A store is named once its state is unsure by this share of its range.
@@ -132,10 +134,14 @@ impl State {
     }
 
     /// A store's latest reading, or why its last row is unusable. `None` if it has no row.
-    fn live_row(&self, id: &str) -> Option<Reading> {
+    fn live_row(&self, id: &str, filed: Option<&Filed>) -> Option<Reading> {
         let gauges = &self.readings.gauges;
-        let filed = self.revision.charges.last_row(id);
-        let filed = filed.map(|(it, row)| (row, gauges.came(&it.id).unwrap_or(self.time())));
+        let filed = filed.map(|it| {
+            (
+                &it.last,
+                gauges.came(&it.document.id).unwrap_or(self.time()),
+            )
+        });
         let sampled = self.record.samples.charges.get(id).map(|it| (&it.0, it.1));
         // Whichever came last says whether the gauge is sound.
         let (row, came) = filed.into_iter().chain(sampled).max_by_key(|it| it.1)?;
@@ -143,15 +149,17 @@ impl State {
     }
 
     /// The same for a trial, whose time is its cycle's.
-    fn trial_row(&self, id: &str, start: Timestamp) -> Option<Reading> {
+    fn trial_row(&self, id: &str, filed: Option<&Filed>, start: Timestamp) -> Option<Reading> {
         // A day is verified again until the next has begun, so a reading may be from its second period.
         let judge = |row: &Reading| match row {
             Ok(row) if row.0 > start + PERIOD * 2 => Err(in_future(row.0)),
             row => row.clone(),
         };
-        let charges = &self.revision.charges;
-        let filed = charges.last_row(id).map(|(_, last)| {
-            let (revision, latest) = charges.latest(id).unzip();
+        let filed = filed.map(|Filed { last, latest, .. }| {
+            let (latest, revision) = latest
+                .as_ref()
+                .map(|it| (it.0, it.1.id.name.revision))
+                .unzip();
             (
                 judge(last).and_then(|it| judge(&Ok(latest.unwrap_or(it)))),
                 revision,
@@ -191,19 +199,24 @@ impl State {
                 latest_behind(inputs, present, |tie| self.overlap_end(tie, start)),
             ]
         });
-        let mut amiss = Amiss::default();
-        for store in self.revision.charges.stores.iter() {
+        let (mut amiss, mut states) = (Amiss::default(), Vec::new());
+        let mut shared = self.record.account.projection(None, start);
+        for (store, filed) in self.revision.charges.by_store() {
             let id = &store.id;
             let row = match gauges {
-                Some(_) => self.live_row(id),
-                None => self.trial_row(id, start),
+                Some(_) => self.live_row(id, filed),
+                None => self.trial_row(id, filed, start),
             };
             let reading = row.clone().or_else(|| gauges?.newest(id).map(Ok));
             let reading = (reading.filter(|_| is_fresh))
                 .unwrap_or_else(|| Err(format!("{CHARGE} has no recent reading for it")));
             let by_ties = [0, 1].map(|it| by_ties.as_ref()?[it].get(id).copied());
-            let carry =
-                |time, mwh| self.carry_forward(store, (time, mwh), setting.is_live, by_ties, start);
+            let mut carry = |time, mwh| {
+                if shared.read_at != time {
+                    shared = self.record.account.projection(time, start);
+                }
+                self.carry_forward(store, (&shared, mwh), setting.is_live, by_ties, start)
+            };
             let mut state = reading.and_then(|(time, mwh)| carry(Some(time), mwh));
             let is_charger = store.kind == Kind::Charger;
             // One bad row undoes no promise that counted on that battery.
@@ -228,7 +241,7 @@ impl State {
             }
             match state {
                 Ok(Gain { mwh, spread }) => {
-                    conditions.stores.insert(id.clone(), mwh);
+                    states.push((id.clone(), mwh));
                     (conditions.spreads).extend((spread != [0.0; 2]).then(|| (id.clone(), spread)));
                     if spread[0] + spread[1] > UNSURE * (store.energy_max - store.energy_min) {
                         let remark = "offers less until it is read, since its state is unsure";
@@ -236,7 +249,7 @@ impl State {
                     }
                 }
                 Err(cause) if store.kind == Kind::Charger => {
-                    conditions.stores.insert(id.clone(), Conditions::UNKNOWN);
+                    states.push((id.clone(), Conditions::UNKNOWN));
                     amiss
                         .remarks
                         .push((store, format!("keeps to its plan: {cause}")));
@@ -244,6 +257,7 @@ impl State {
                 Err(cause) => drop(amiss.unknown.insert(id, cause)),
             }
         }
+        conditions.stores = states.into_iter().collect();
         amiss
     }
 
@@ -269,14 +283,14 @@ impl State {
     fn carry_forward(
         &self,
         store: &Device,
-        (read_at, mwh): (Option<Timestamp>, f64),
+        (projection, mwh): (&Projection, f64),
         is_live: bool,
         [switched, overlap_end]: [Option<Timestamp>; 2],
         start: Timestamp,
     ) -> Result<Gain, String> {
-        let account = &self.record.account;
+        let (account, read_at) = (&self.record.account, projection.read_at);
         let (mut state, mut spread) = (
-            account.gain(&store.id, read_at, start),
+            projection.gain(&store.id),
             account.doubt(store, read_at, start),
         );
         if let Some((from, until)) = read_at.zip(overlap_end) {
@@ -286,8 +300,8 @@ impl State {
             spread = [0, 1].map(|way| spread[way] + more[way]);
         }
         state = state + Gain { mwh, spread };
-        if let (Some(time), Kind::Battery) = (read_at, store.kind) {
-            state.mwh -= account.spilled(store, (time, mwh), start);
+        if read_at.is_some() && store.kind == Kind::Battery {
+            state.mwh -= projection.spilled(store, mwh);
         }
         let is_anywhere =
             state.mwh - spread[0] < store.energy_min && state.mwh + spread[1] > store.energy_max;
