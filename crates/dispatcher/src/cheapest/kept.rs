@@ -10,7 +10,8 @@ use certificate::{ALLOWED_MISS, Devices};
 use grid::Complex;
 
 use super::Request;
-use super::terms::{Outlook, Terms};
+use super::corridor::Outlook;
+use super::terms::Terms;
 use crate::again::MOST_MOVE;
 
 /// An output that is this near to the end of a step is at it, per unit.

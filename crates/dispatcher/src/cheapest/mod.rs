@@ -20,10 +20,10 @@ use certificate::{Devices, Evidence, LANES};
 use grid::{Complex, Day};
 
 use self::batch::Batch;
-use self::corridor::Corridor;
+use self::corridor::Outlook;
 use self::kept::Kept;
 pub(crate) use self::kept::Proved;
-use self::terms::{Outlook, Terms};
+use self::terms::Terms;
 use self::trial::{Stage, Trial};
 use crate::afresh::Afresh;
 use crate::lapse::Change;
@@ -91,10 +91,7 @@ impl<'a> Request<'a> {
         earlier: Option<&mut Proved>,
     ) -> Option<Outputs> {
         let (day, periods) = (self.day, known.len().min(self.exchanges.len()));
-        let outlook = Outlook {
-            likely: Corridor::of_likely(day, known),
-            known: Corridor::of_known(day, known),
-        };
+        let outlook = Outlook::new(day, known);
         let mut kept = earlier.map(|it| Kept::new(self, &outlook, it));
         let changes = vec![Change::Unforeseen(Vec::new()); periods];
         let afresh = Afresh::new(day, self.voltage, &changes, 0);

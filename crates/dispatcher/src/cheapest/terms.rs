@@ -3,18 +3,12 @@
 use certificate::Devices;
 use grid::{Complex, Day, Period};
 
-use super::corridor::Corridor;
+use super::corridor::Outlook;
 use super::offers::Offers;
 use super::prices::{self, Price};
 
 /// A store's way into the corridor pays this many times the dearest device's price, which outbids any other move.
 const STEERING: f64 = 4.0;
-
-/// What later periods would like of the stores.
-pub struct Outlook {
-    pub likely: Corridor,
-    pub known: Corridor,
-}
 
 pub struct Terms<'a> {
     day: &'a Day,
