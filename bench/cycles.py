@@ -132,7 +132,11 @@ def prepare(args: argparse.Namespace, fleet: Path) -> list[str]:
         events += [("wait", "", "results"), ("wait", "", "shipped")]
         events += [*(("kill", it.name, "0") for it in sorted((fleet / "areas").iterdir())), gate]
     columns = ["at_s", "event", "target", "value"]
-    rows = [dict(zip(columns, ["0", *it], strict=True)) for it in events]
+    gates_before = accumulate((it == gate for it in events), initial=0)
+    times = (str(args.every * it) for it in gates_before)
+    rows = [
+        dict(zip(columns, [at, *it], strict=True)) for at, it in zip(times, events, strict=False)
+    ]
     write_table(fleet / "events.csv", rows)
     return ["storm"] * len(storms) + ["calm"] * args.calm + ["restart"] * args.restart
 
@@ -392,6 +396,7 @@ def arguments() -> argparse.Namespace:
     add("--calm", type=int, default=1, help="calm cycles after the storms")
     add("--end-charges", action="store_true", help="add those, and many charger profiles")
     add("--restart", action="store_true", help="add a last cycle in which every area restarts")
+    add("--every", type=int, default=0, help="seconds between cycles, to count idle-time work too")
     add("--area-threads", type=int, help="if none, the drill's default")
     add("--phases", action="store_true", help="show each role's processor time in each phase")
     add("--no-quality", action="store_true", help="don't export and judge the summaries")
