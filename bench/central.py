@@ -34,9 +34,22 @@ def read_profiles(folder: Path) -> dict[str, Matrix]:
     return {"": np.ones((1, PERIODS)), **profiles}
 
 
+def read_bids(fleet: Path, units: Matrix) -> dict[int, list[Matrix]]:
+    """By generator's row from 0: its planned MW, its price up and its price down."""
+    profiles, bids = read_profiles(fleet), {}
+    for row in read_rows(fleet / "units.csv") if (fleet / "units.csv").exists() else []:
+        at, prices = int(row["generator"]) - 1, [row["price_up"], row["price_down"]]
+        plan = np.clip(profiles[row["plan_profile"]] * units[at, 8], units[at, 9], units[at, 8])
+        bids[at] = [
+            plan,
+            *(profiles[it] if it in profiles else float(it) * profiles[""] for it in prices),
+        ]
+    return bids
+
+
 class Case:
     def __init__(self, path: Path) -> None:
-        self.text = path.read_text()
+        self.text = re.sub(r"%.*", "", path.read_text())
         self.base = float(re.findall(r"baseMVA = ([\d.]+)", self.text)[0])
         bus, branch = self.table("bus"), self.table("branch")
         branch = branch[branch[:, 10] == 1]
@@ -226,8 +239,12 @@ class Program:
         units, costs = case.table("gen"), case.table("gencost")
         p = self.variable(len(units), units[:, [9]], units[:, [8]])
         q = self.variable(len(units), units[:, [4]], units[:, [3]])
-        hourly = scaled(costs[:, 4], p**2) + scaled(costs[:, 5], p)
-        self.cost += HOURS * (ca.sum1(ca.sum2(hourly)) + PERIODS * costs[:, 6].sum())
+        hourly = scaled(costs[:, 4], p**2) + scaled(costs[:, 5], p) + ca.DM(costs[:, [6] * PERIODS])
+        for row, (plan, up, down) in read_bids(fleet, units).items():
+            above, below = self.variable(1, 0, np.inf), self.variable(1, 0, np.inf)
+            self.require(plan, p[row, :] - above + below, plan)
+            hourly[row, :] = ca.DM(up) * above + ca.DM(down) * below
+        self.cost += HOURS * ca.sum1(ca.sum2(hourly))
         for axis, (drawn, given) in enumerate([(flow.p, p), (flow.q, q)]):
             taken = ca.vertcat(*(exchange[axis, :] for exchange in exchanges))
             at = case.at([row["bus"] for row in interfaces])

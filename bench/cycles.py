@@ -113,6 +113,7 @@ def prepare(args: argparse.Namespace, fleet: Path) -> list[str]:
         shape |= {"drill": "day", "cycles": args.storms + args.calm + 1, "out": source}
         shape |= {"transmission": args.transmission} if args.transmission else {}
         flags = [f"--{name}={value}" for name, value in shape.items()]
+        flags += ["--market"] * args.market
         generator = args.generator or args.flexgate
         subprocess.run([generator, "generate", *flags], check=True, stdout=subprocess.DEVNULL)
     if args.fleet:
@@ -392,6 +393,7 @@ def arguments() -> argparse.Namespace:
     add("--buses", default="500-3000", help="in each area, as MIN-MAX")
     add("--mix", default="realistic", help="the kinds of area, as for generate")
     add("--transmission", type=Path, help="a MATPOWER case to attach the areas to")
+    add("--market", action="store_true", help="give generators plans, and some areas orders")
     add("--storms", type=int, default=3)
     add("--calm", type=int, default=1, help="calm cycles after the storms")
     add("--end-charges", action="store_true", help="add those, and many charger profiles")

@@ -66,7 +66,9 @@ impl Deliveries {
     pub async fn check(&self, control: &Control) -> Result<Vec<String>> {
         let (client, fleet) = (&control.client, &control.host.layout.fleet.folder);
         let has = |name: &&str| self.given.contains_key(*name) || fleet.join(name).exists();
-        let has_rules = ["units.csv", "contingencies.csv"].iter().any(has);
+        let has_rules = ["units.csv", "contingencies.csv", "orders.csv"]
+            .iter()
+            .any(has);
         if self.is_empty() && !has_rules {
             return Ok(Vec::new());
         }

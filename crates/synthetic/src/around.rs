@@ -14,7 +14,7 @@ use crate::transmission::Demand;
 const DAY: usize = 96;
 
 /// Copies the areas into a new fleet folder, with a transmission grid and a ready gate for each
-/// cycle. Of the `options`, it uses the seed, the cycles and the transmission grid.
+/// cycle. Of the `options`, it uses the seed, the cycles and those for the transmission grid.
 pub fn write(areas: &[PathBuf], options: &Options, folder: &Path) -> Result<()> {
     options.check()?;
     let read = |path: &PathBuf| {

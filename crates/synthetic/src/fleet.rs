@@ -37,6 +37,8 @@ pub struct Options {
     pub transmission: Option<PathBuf>,
     /// Whether the scheduler gets its optional lists.
     pub secure: bool,
+    /// Whether generators have plans and prices, and some areas have orders.
+    pub market: bool,
 }
 
 impl Options {
@@ -52,6 +54,7 @@ impl Options {
             cycles: 2,
             transmission: None,
             secure: false,
+            market: false,
         }
     }
 

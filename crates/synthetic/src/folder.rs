@@ -1,7 +1,9 @@
 //! A fleet's folder, while it is written.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use grid::AreaFiles;
@@ -9,6 +11,7 @@ use grid::matpower::Case;
 use jiff::Timestamp;
 
 use crate::events::Script;
+use crate::market::{self, Market};
 use crate::transmission::{self, Demand};
 use crate::{Options, secure};
 
@@ -16,6 +19,8 @@ pub(crate) struct Folder<'a> {
     path: &'a Path,
     seed: u64,
     secure: bool,
+    /// If there is a market, each area's plan so far.
+    plans: Option<Mutex<BTreeMap<String, Vec<f64>>>>,
     /// The text of a given transmission grid, and its case.
     given: Option<(String, Case)>,
 }
@@ -36,6 +41,7 @@ impl<'a> Folder<'a> {
             path,
             seed,
             secure,
+            plans: options.market.then(Mutex::default),
             given,
         })
     }
@@ -46,6 +52,13 @@ impl<'a> Folder<'a> {
     }
 
     pub fn save_area(&self, id: &str, files: &AreaFiles) -> Result<()> {
+        if let Some(plans) = &self.plans {
+            let plan = market::planned_mw(files)?;
+            plans
+                .lock()
+                .expect("no holder panics")
+                .insert(id.into(), plan);
+        }
         let path = self.path.join("areas").join(id);
         files.write(&path).with_context(|| failed(&path))
     }
@@ -62,13 +75,38 @@ impl<'a> Folder<'a> {
             None => transmission::generate(areas, times, self.seed),
         };
         let mut script = script.clone();
+        let case = Case::parse("transmission.m", grid.case.as_bytes())?;
         if self.secure {
-            let case = Case::parse("transmission.m", grid.case.as_bytes())?;
             grid.profiles = secure::profiles(&grid.profiles, times);
-            for (name, text) in secure::lists(&case, times[0], 0) {
-                self.save(name, text.as_bytes())?;
-            }
-            script.deliver_before_gates(|edition| secure::lists(&case, times[0], edition));
+        }
+        let plans = self
+            .plans
+            .take()
+            .map(|it| it.into_inner().expect("no holder panics"));
+        let mut market = None;
+        if let Some(plans) = &plans {
+            let sums =
+                Vec::from_iter((0..times.len()).map(|at| plans.values().map(|it| it[at]).sum()));
+            let cleared = market.insert(Market::clear(&case, &grid.profiles, &sums, self.secure)?);
+            grid.profiles.clone_from(&cleared.profiles);
+        }
+        let lists = |edition: usize| {
+            let mut all = match self.secure {
+                true => secure::lists(&case, times[0], market.as_ref(), edition).into(),
+                false => Vec::from_iter(market.iter().map(|it| ("units.csv", it.units_table()))),
+            };
+            all.extend(
+                plans
+                    .iter()
+                    .map(|it| ("orders.csv", market::orders(it, times, edition))),
+            );
+            all
+        };
+        for (name, text) in lists(0) {
+            self.save(name, text.as_bytes())?;
+        }
+        if self.secure {
+            script.deliver_before_gates(lists);
         }
         self.save("transmission.m", grid.case.as_bytes())?;
         self.save("profiles.csv", grid.profiles.as_bytes())?;

@@ -5,6 +5,7 @@ pub mod around;
 pub mod events;
 mod fleet;
 mod folder;
+mod market;
 mod secure;
 pub mod summaries;
 pub mod transmission;

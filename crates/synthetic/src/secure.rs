@@ -5,6 +5,7 @@ use std::f64::consts::TAU;
 use grid::matpower::{Case, Generator};
 use jiff::Timestamp;
 
+use crate::market::{Market, UNIT_COLUMNS};
 use crate::rounded;
 
 /// By row, in turn: the share of its range that a generator may move in a period. The rest follow the wind.
@@ -27,23 +28,43 @@ pub fn profiles(table: &str, times: &[Timestamp]) -> String {
     format!("time,load,works,wind\n{}", String::from_iter(rows))
 }
 
+/// With their rows, from 1.
+pub fn running(case: &Case) -> impl Iterator<Item = (usize, &Generator)> {
+    let runs = |it: &Generator| it.in_service && it.p_max > 0.0 && range(it).is_finite();
+    (1..).zip(&case.generators).filter(move |it| runs(it.1))
+}
+
+/// `None` if it follows the wind.
+pub fn ramp_mw(row: usize, unit: &Generator) -> Option<f64> {
+    RAMPS[(row - 1) % RAMPS.len()].map(|share| share * range(unit))
+}
+
 /// Each file's name and text. Every edition of a file differs from those before it.
-pub fn lists(case: &Case, start: Timestamp, edition: usize) -> [(&'static str, String); 4] {
+pub fn lists(
+    case: &Case,
+    start: Timestamp,
+    market: Option<&Market>,
+    edition: usize,
+) -> [(&'static str, String); 4] {
     let loaded = case.buses.iter().filter(|bus| bus.load.re > 0.0);
     let works = loaded.skip(edition % LOADS_A_WORKS).step_by(LOADS_A_WORKS);
     let loads = works.map(|bus| format!("{},works,{edition}\n", bus.id));
-    let running = || {
-        (1_usize..)
-            .zip(&case.generators)
-            .filter(|(_, it)| it.in_service && it.p_max > 0.0 && range(it).is_finite())
-    };
-    let units = running().map(|(row, unit)| match RAMPS[(row - 1) % RAMPS.len()] {
-        Some(share) => format!(
-            "{row},,,{},{}\n",
-            rounded(share * range(unit) + 0.1 * edition as f64),
-            rounded(share * range(unit))
-        ),
-        None => format!("{row},wind,,,\n"),
+    let running = || running(case);
+    let more = |cells: &str| market.map(|_| format!(",{cells}")).unwrap_or_default();
+    let units = running().map(|(row, unit)| {
+        let plan = more(
+            market
+                .and_then(|it| it.units.get(&row))
+                .map_or(",,", |it| it),
+        );
+        match ramp_mw(row, unit) {
+            Some(mw) => format!(
+                "{row},,,{},{}{plan}\n",
+                rounded(mw + 0.1 * edition as f64),
+                rounded(mw)
+            ),
+            None => format!("{row},wind,,,{plan}\n"),
+        }
     });
     // No dispatch is known yet, so these are too old for any ramp to start from.
     let time = start - grid::PERIOD * (2 + edition as i32);
@@ -59,7 +80,8 @@ pub fn lists(case: &Case, start: Timestamp, edition: usize) -> [(&'static str, S
         (
             "units.csv",
             format!(
-                "generator,limit_profile,floor_profile,ramp_mw,response\n{}",
+                "generator,limit_profile,floor_profile,ramp_mw,response{}\n{}",
+                more(UNIT_COLUMNS),
                 String::from_iter(units)
             ),
         ),

@@ -1,4 +1,4 @@
-//! Checks that each schedule kept the plants' limits and ramps, and studied the contingencies, of the
+//! Checks that each schedule kept the plants' limits and ramps and the areas' orders, and studied the contingencies, of the
 //! inputs that it names.
 
 use std::sync::Arc;
@@ -49,6 +49,22 @@ fn judge(schedule: &Schedule, cycle: &Cycle, inputs: &Inputs, earlier: &Earlier)
         outputs.len() == case.generators.len(),
         "is for another case"
     );
+    for part in schedule.parts() {
+        let bounds = inputs.orders(&part.area, cycle.start, part.setpoints.len());
+        let each = bounds.iter().flatten().zip(&part.setpoints);
+        let miss = each
+            .map(|([least, most], it)| (least - it[0]).max(it[0] - most))
+            .fold(0.0, f64::max);
+        let stated = findings
+            .missed_orders
+            .iter()
+            .find(|it| it.area == part.area);
+        ensure!(
+            miss <= stated.map_or(0.0, |it| (it.setpoint_mw - it.bound_mw).abs()) + TOLERANCE_MW,
+            "misses an order of {} by {miss:.2} MW, and doesn't say so",
+            part.area
+        );
+    }
     let mut levels = Vec::from_iter(rules.ramps.iter().map(|it| it.before_mw));
     for (period, outlook) in inputs
         .outlooks(cycle.start, cycle.periods as usize)?
@@ -66,7 +82,8 @@ fn judge(schedule: &Schedule, cycle: &Cycle, inputs: &Inputs, earlier: &Earlier)
         for (ramp, level) in rules.ramps.iter().zip(&mut levels) {
             let (row, unit) = (ramp.generator, &case.generators[ramp.generator]);
             let runs = unit.in_service && !outlook.generators_out.contains(&row);
-            let mw = if runs {
+            let is_in_transit = outlook.bid(row).is_some_and(|it| it.is_in_transit);
+            let mw = if runs && !is_in_transit {
                 outputs[row][period]
             } else {
                 unit.p_min

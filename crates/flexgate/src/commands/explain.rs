@@ -7,7 +7,7 @@ use anstream::println;
 use anyhow::{Result, ensure};
 use grid::{Conditions, Day};
 use ledger::{AreaView, Event, EventKind, Standing, Verdict};
-use protocol::{Client, Span};
+use protocol::{Client, Role, Span};
 use summariser::{Settings, WarmStart};
 use summary::{Basis, FallbackReason, Summary};
 
@@ -24,7 +24,7 @@ const EVENTS_READ: u32 = 1000;
 pub struct Args {
     /// An area's ID, to ask the registry, or its folder, to study it with no cluster
     area: String,
-    /// The cycle whose fallback or failure to explain [default: the last of each]
+    /// The cycle whose fallback, failure or moves to explain [default: the last of each]
     #[arg(long)]
     cycle: Option<u64>,
     /// The period whose limits to name, from 0
@@ -75,6 +75,16 @@ pub fn run(args: Args) -> Result<()> {
         }
         fallback(&client, &view, span).await?;
         failure(&client, &args.area, span).await?;
+        let last = view.last_ended.as_ref().map(|it| it.cycle.number);
+        if let Some(cycle) = args.cycle.or(last) {
+            match scheduler::desk::why_moved(&client, &args.area, cycle).await {
+                Ok(text) if text.is_empty() => {}
+                Ok(text) => println!("{text}"),
+                Err(error) => {
+                    println!("Its moves in cycle {cycle} can't be explained: {error:#}\n")
+                }
+            }
+        }
         let summary = match view.status.basis {
             Basis::Summary { digest, .. } => {
                 Some(Summary::decode(&client.fetch(&[digest]).await?[0])?)
@@ -83,9 +93,15 @@ pub fn run(args: Args) -> Result<()> {
         };
         Ok((view, summary))
     })?;
+    // A scheduler's config may have the same keys.
+    let is_areas = |it: &station::Config| {
+        (it.registry.identity.holder()).is_ok_and(|it| it.identity.role != Role::Scheduler)
+    };
     match crate::config::enter::<station::Config>(args.cluster.config()) {
-        Ok(config) => limits(&*area::present_day(&config, &view)?, summary, args.period),
-        Err(_) => {
+        Ok(config) if is_areas(&config) => {
+            limits(&*area::present_day(&config, &view)?, summary, args.period)
+        }
+        _ => {
             println!("To see what limits its set, run this with the area's own config file.");
             Ok(())
         }

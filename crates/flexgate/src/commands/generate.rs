@@ -43,6 +43,9 @@ pub struct Args {
     /// Give the scheduler plants' forecasts, ramps and every branch's outage, and deliver new lists before each gate
     #[arg(long)]
     secure: bool,
+    /// Give generators a market's plans, with prices for leaving them, and give some areas orders
+    #[arg(long)]
+    market: bool,
     /// Which drill to write
     #[arg(long, value_enum, default_value_t = Drill::Storm)]
     drill: Drill,
@@ -106,6 +109,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cycles,
         transmission,
         secure,
+        market,
         drill,
         replicas,
     } = args;
@@ -119,6 +123,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cycles,
         transmission,
         secure,
+        market,
     };
     if !around.is_empty() {
         synthetic::around::write(&around, &options, &out)?;

@@ -92,3 +92,32 @@ fn a_study_needs_no_cluster_and_shows_only_what_an_edit_changes() {
     rig.refuse("study what-if", "row 2: there is no generator 9");
     assert!(!rig.path("what-if/after/schedule.json").exists());
 }
+
+#[test]
+fn a_generated_market_is_redispatched_and_explain_says_why_an_area_moved() {
+    let rig = Rig::new("--areas 2 --seed 2 --cycles 200 --market");
+    let first = rig.read("fleet/profiles.csv").lines().nth(1).unwrap()[..20].to_owned();
+    rig.write(
+        "fleet/orders.csv",
+        &format!("area,from,until,min_mw,max_mw\na002,{first},,500,\n"),
+    );
+    let mut up = rig.start("up fleet --out out --every 1 --replicas 1");
+    let mut cycle = 0;
+    eventually(|| {
+        let ended = &rig.exchange()["last_ended"];
+        cycle = ended["cycle"]["number"].as_u64().unwrap_or(0);
+        cycle > 0 && ended["schedule"]["on_fallback"] == 0
+    });
+    let config = "--config out/cluster/scheduler-1/config.toml";
+    let why = rig.succeed(&format!("explain a002 --cycle {cycle} {config}"));
+    assert!(why.contains("An order is for at least 500 MW."), "{why}");
+    rig.succeed(&format!("study what-if --save --cycle {cycle} {config}"));
+    up.end_with(Signal::INT);
+
+    let study = rig.succeed("study what-if");
+    assert!(study.contains("can't keep an order: a002"), "{study}");
+    for file in ["congestion", "moves", "plan_overloads"] {
+        let rows = rig.read(&format!("what-if/after/{file}.csv"));
+        assert!(rows.lines().count() > 1, "{file}");
+    }
+}

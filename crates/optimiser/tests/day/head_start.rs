@@ -218,3 +218,26 @@ fn room_is_kept_for_the_real_misses_and_not_the_rehearsals() {
         crate::fleet::assert_near(own.setpoints[0][0][0], cold.setpoints[0][0][0], 0.5);
     }
 }
+
+#[test]
+fn a_solve_that_goes_on_has_the_real_plans_and_prices() {
+    type Change = fn(&mut flexgate_optimiser::Bid);
+    let changes: [(Change, bool); 5] = [
+        (|_| {}, true),
+        (|it| it.plan_mw *= 0.997, true),
+        (|it| it.price_up *= 1.002, true),
+        (|it| it.plan_mw *= 0.9, false),
+        (|it| it.price_down = 0.0, false),
+    ];
+    changes
+        .into_par_iter()
+        .enumerate()
+        .for_each(|(at, (change, is_resumed))| {
+            let mut storm = Storm::new(Fleet::generated(AREAS, PERIODS, 1).with_market(), 3);
+            let head_start = storm.rehearsed(0.0, AT_EASE);
+            let bids = storm.fleet.outlooks.iter_mut().flat_map(|it| &mut it.bids);
+            bids.flatten().for_each(change);
+            let [own, cold] = storm.solve_from(head_start);
+            assert_eq!(own.is_resumed, is_resumed, "{at}: {own}\n{cold}");
+        });
+}

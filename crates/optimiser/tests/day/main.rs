@@ -14,6 +14,7 @@ mod large;
 mod margins;
 mod misses;
 mod monolithic;
+mod plans;
 mod ramps;
 mod roles;
 mod secure;

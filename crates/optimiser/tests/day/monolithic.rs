@@ -127,11 +127,18 @@ impl Program {
             balances[2 * member.bus].0.push((variables[t][0], 1.0));
             balances[2 * member.bus + 1].0.push((variables[t][1], 1.0));
         }
-        for unit in &case.generators {
+        for (row, unit) in case.generators.iter().enumerate() {
             let Some(Cost::Polynomial(cost)) = &unit.cost else {
                 unreachable!()
             };
             let (p, q) = (self.variable(cost[1], cost[2]), self.variable(0.0, 0.0));
+            if let Some(bid) = fleet.outlooks[t].bid(row) {
+                (self.linear[p], self.quadratic[p]) = (0.0, 0.0);
+                let paid = self.variable(1.0, 0.0);
+                let side = |slope: f64| (vec![(p, slope), (paid, -1.0)], slope * bid.plan_mw);
+                self.at_most
+                    .extend([bid.price_up, -bid.price_down].map(side));
+            }
             self.outputs.push(p);
             balances[2 * unit.bus]
                 .0
@@ -247,5 +254,27 @@ fn the_bound_is_under_its_models_optimum_and_the_cost_is_near_its_own() {
             costs.cost - costs.cost_lower_bound <= 2e-3 * savings,
             "{report}"
         );
+    }
+}
+
+#[test]
+fn a_redispatch_costs_within_a_thousandth_of_the_least() {
+    for seed in 0..8 {
+        let mut fleet = Fleet::generated(3 + 3 * (seed % 5) as usize, 12, seed);
+        if seed >= 5 {
+            fleet = fleet.with_ramps(0.1);
+        }
+        let fleet = fleet.with_market();
+        let outcome = fleet.solve();
+        crate::ac::check_stated_violations(&fleet, &outcome).unwrap();
+        let (costs, voltages) = (outcome.costs, outcome.periods.iter().map(|it| &it.voltages));
+        let bounded = optimum(&fleet, &outcome, outcome.bound_voltages.iter());
+        let published = optimum(&fleet, &outcome, voltages);
+        let report = format!("{seed}: {outcome} against {bounded} and {published}");
+        assert!(
+            costs.cost_lower_bound <= bounded + 1e-6 * bounded.abs(),
+            "{report}"
+        );
+        assert!((costs.cost / published - 1.0).abs() <= 1e-3, "{report}");
     }
 }

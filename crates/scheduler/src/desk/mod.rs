@@ -8,6 +8,7 @@ mod gather;
 mod stored;
 #[cfg(test)]
 mod tests;
+mod why;
 
 use std::collections::HashMap;
 
@@ -18,6 +19,7 @@ use summary::{Part, Schedule, Summary};
 pub(crate) use files::{FILES, tables};
 pub(crate) use gather::gather;
 pub(crate) use stored::Stored;
+pub use why::why_moved;
 
 use crate::listings::{self, Listed};
 use stored::Flexibility;

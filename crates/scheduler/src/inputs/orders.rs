@@ -86,7 +86,7 @@ fn order(row: Row) -> grid::Result<Order> {
 impl Inputs {
     /// Each period's bounds, unless it has none. An order holds in every period that its span touches.
     /// Two that meet within a period may cross.
-    pub(crate) fn orders(&self, area: &str, start: Timestamp, periods: usize) -> Option<Bounds> {
+    pub fn orders(&self, area: &str, start: Timestamp, periods: usize) -> Option<Bounds> {
         let own = self.orders.get(area)?;
         let period = |index: usize| {
             let from = start + PERIOD * index as i32;

@@ -13,6 +13,9 @@ use super::{METER, UNITS, profiles};
 
 pub const COLUMNS: [&str; 4] = ["floor_profile", "limit_profile", "ramp_mw", "response"];
 
+/// A column whose name starts so is no misspelt limit.
+const LABELS: [&str; 4] = ["note", "remark", "comment", "name"];
+
 pub const METER_COLUMNS: [&str; 3] = ["time", "generator", "p_mw"];
 
 /// No plant passes its output limits by more than their own size, and these MW.
@@ -159,7 +162,12 @@ fn check_header(table: &Table) -> grid::Result<()> {
         .chain(&market::COLUMNS)
         .chain(&["generator"])
         .filter_map(|it| table.column(it));
-    let other = (0..table.names().len()).find(|at| !known.clone().any(|it| it == *at));
+    let is_label = |at: usize| {
+        let name = table.names()[at].to_lowercase();
+        LABELS.iter().any(|it| name.starts_with(it))
+    };
+    let other =
+        (0..table.names().len()).find(|at| !known.clone().any(|it| it == *at) && !is_label(*at));
     let other = other.map(|at| &table.names()[at]);
     let missing = COLUMNS.iter().filter(|it| table.column(it).is_none());
     let missing = missing.min_by_key(|it| other.map(|other| strsim::osa_distance(it, other)));

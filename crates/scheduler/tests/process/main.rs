@@ -1,6 +1,7 @@
 //! The scheduler process, against a real registry.
 
 mod deliveries;
+mod orders;
 mod ramps;
 mod reactive;
 mod rehearsal;

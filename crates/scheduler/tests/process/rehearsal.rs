@@ -3,7 +3,7 @@
 use crate::rig::{AREAS, PERIODS, Rig, eventually, free_address, http, stand_in};
 
 /// Idle buses make the grid a large one, and a contingency makes it slow.
-fn make_slow(rig: &Rig) {
+pub fn make_slow(rig: &Rig) {
     let case = std::fs::read_to_string(rig.path("transmission.m")).unwrap();
     let buses = (1000..1500).map(|id| format!("{id} 1 0 0 0 0 1 1 0 380 1 1.2 0.8;\n"));
     let spurs = (1000..1500).map(|id| format!("1 {id} 0.01 0.1 0 0 0 0 0 0 1 -360 360;\n"));

@@ -88,9 +88,9 @@ impl Script {
 
     /// Delivers each list's next edition before each gate. A list always goes to the same scheduler, so
     /// its editions have one order.
-    pub(crate) fn deliver_before_gates<const N: usize>(
+    pub(crate) fn deliver_before_gates(
         &mut self,
-        lists: impl Fn(usize) -> [(&'static str, String); N],
+        lists: impl Fn(usize) -> Vec<(&'static str, String)>,
     ) {
         let mut edition = 0;
         for (at_s, row) in std::mem::take(&mut self.rows) {

@@ -2,6 +2,7 @@
 
 mod orders;
 mod plans;
+mod why;
 
 use std::sync::Arc;
 

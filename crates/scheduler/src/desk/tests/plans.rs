@@ -93,7 +93,7 @@ fn a_plan_may_start_and_stop_a_plant_faster_than_its_ramp_but_the_scheduler_may_
 
 #[test]
 fn a_plan_that_a_plant_cannot_keep_costs_it_nothing() {
-    let units = "generator,limit_profile,plan_profile,price_up,price_down\n1,south,north,30,7\n2,,north,40,9";
+    let units = "generator,limit_profile,plan_profile,price_up,price_down,Remarks\n1,south,north,30,7,wind\n2,,north,40,9,";
     let outages = format!("element,row,from,until\ngenerator,1,{},", time(1));
     let files = [
         ("transmission.m", &*two_buses(&[300.0], 0.0)),
