@@ -56,6 +56,7 @@ pub async fn claim(
                         Err(error) if error.rule() == Some(Rule::Incarnation) => break,
                         Err(error) if error.rule() == Some(Rule::Active) => error.to_string(),
                         Err(error) => return Err(error),
+                        Ok(_) if has_moved(area, client, site).await? => break,
                         Ok(session) => {
                             site.take_over(session.incarnation(), start.token).await;
                             return Ok((session, claim.keeps.is_some()));
@@ -77,6 +78,14 @@ pub async fn claim(
             _ = timeout_at(next, site.given_way()).await;
         }
     }
+}
+
+/// The area may have left this machine while the claim was on its way. From now on it can't.
+async fn has_moved(area: &str, client: &Client, site: &Arc<impl Site>) -> Result<bool, Error> {
+    if site.is_at_home().is_some() {
+        site.hear_inputs(&persist(|| client.view(area)).await?.inputs);
+    }
+    Ok(site.is_at_home() == Some(false))
 }
 
 /// Saves this start's token, and gives those that were sent for the incarnation before it.

@@ -25,7 +25,7 @@ use tokio::sync::{Mutex, watch};
 
 pub use confine::Confine;
 pub use enrolment::{Tie, first_fallback, limits, sections, terms};
-pub use meter_log::{MeterLog, MeterRows, RegistryProgress};
+pub use meter_log::{MeterHistory, MeterLog, MeterRows, RegistryProgress};
 pub use site::next_gate;
 pub use site::{
     Files, Input, Pass, Plan, Progress, Proof, Rejection, Saved, Setting, Site, Study, Unheeded,

@@ -212,6 +212,11 @@ pub trait Site: Send + Sync {
         async { Ok(tokens) }
     }
 
+    /// In a pool, whether the last [`Site::hear_inputs`] lets this machine run the area.
+    fn is_at_home(&self) -> Option<bool> {
+        None
+    }
+
     /// The summary that may stay current over a claim with those tokens, since it answers this input too.
     fn keeps(self: &Arc<Self>) -> impl Future<Output = Option<Digest>> + Send {
         async { None }

@@ -1,7 +1,6 @@
 //! An area's local API and its metrics.
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -23,30 +22,31 @@ use tokio_stream::{Stream, StreamExt};
 
 use crate::runner::StationRunner;
 
-/// Starts the listeners that the config asks for.
+/// Starts the listeners that the config asks for. Gives all their routes, with no guard.
 pub async fn start(
     config: &Config,
     client: &Client,
     station: &Arc<StationRunner>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Router> {
+    let routes = Router::new()
+        .route("/status", get(status))
+        .route("/schedule", get(schedule))
+        .route("/running", get(running))
+        .route("/events", get(events))
+        .with_state(station.clone());
     if let Some(address) = config.listen {
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("can't listen on {address}"))?;
         let token = documents::api::token(&config.state).context("can't keep the API's token")?;
-        let routes = Router::new()
-            .route("/status", get(status))
-            .route("/schedule", get(schedule))
-            .route("/running", get(running))
-            .route("/events", get(events))
-            .with_state(station.clone());
         documents::api::keep_token(&config.state, &token);
-        let inlet = station.inlet().clone();
+        let (inlet, routes) = (station.inlet().clone(), routes.clone());
         tokio::spawn(async move { documents::api::serve(listener, &token, inlet, routes).await });
     }
+    let metrics = metrics(client, station.clone());
     if let Some(address) = config.metrics {
-        serve_metrics(address, client, station.clone()).await?;
+        protocol::metrics::serve_routes(address, metrics.clone()).await?;
     }
-    Ok(())
+    Ok(routes.merge(metrics))
 }
 
 async fn status(State(station): State<Arc<StationRunner>>) -> Json<Status> {
@@ -144,11 +144,7 @@ const GAUGES: [(&str, &str, Measure); 5] = [
     ),
 ];
 
-async fn serve_metrics(
-    address: SocketAddr,
-    client: &Client,
-    station: Arc<StationRunner>,
-) -> anyhow::Result<()> {
+fn metrics(client: &Client, station: Arc<StationRunner>) -> Router {
     let mut registry = Registry::with_prefix("flexgate_area");
     client.register_metrics(&mut registry);
     let gauges = GAUGES.map(|(name, help, measure)| {
@@ -168,7 +164,5 @@ async fn serve_metrics(
         }
         status.trouble().map_or(Ok(()), Err)
     };
-    protocol::metrics::serve(address, registry, health)
-        .await
-        .map(drop)
+    protocol::metrics::routes(registry, health)
 }

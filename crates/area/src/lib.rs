@@ -5,6 +5,7 @@
 
 mod api;
 mod os;
+mod pooled;
 pub mod runner;
 mod turns;
 
@@ -20,12 +21,14 @@ use documents::Kept;
 use futures::FutureExt;
 use grid::Day;
 use ledger::AreaView;
+use pool::Membership;
 use proofs::uploader::ArchiveUploader;
 use protocol::pair::{LOCAL, Link, Listener};
 use protocol::{Client, Role};
 use station::{Config, Standby};
 
 pub use os::SOLVER_THREAD;
+pub use runner::stop_early as withdraw;
 use runner::{OutputsLock, Remote, StationRunner, Surroundings, telecontrol};
 pub use turns::pass_over;
 
@@ -36,14 +39,14 @@ const LAST_EVENTS: Duration = Duration::from_secs(1);
 pub const MOVED_AT_ONCE: usize = 8;
 
 /// Runs one area. It returns only when the area must stop, and then its outputs are withdrawn.
-pub fn run(config: Config) -> anyhow::Result<()> {
+pub fn run(config: Config, member: Option<Membership>) -> anyhow::Result<()> {
     // Even to withdraw outputs from such a folder would replace an input.
     config.check_outputs()?;
     let config = config.anchored()?;
-    start(&config).inspect_err(|cause| runner::stop_early(&config, &format!("{cause:#}")))
+    start(&config, member.as_ref()).inspect_err(|cause| withdraw(&config, &format!("{cause:#}")))
 }
 
-fn start(config: &Config) -> anyhow::Result<()> {
+fn start(config: &Config, member: Option<&Membership>) -> anyhow::Result<()> {
     let range = summariser::Settings::TOLERANCES;
     ensure!(
         config.tolerance.is_none_or(|it| range.contains(&it)),
@@ -67,7 +70,7 @@ fn start(config: &Config) -> anyhow::Result<()> {
         .build()?;
     let stopped = runtime.block_on(async {
         let client = Client::connect(&config.registry)?;
-        serve(&identity.name, &client, config).await
+        serve_as(&identity.name, &client, config, member).await
     });
     runtime.shutdown_background();
     stopped
@@ -92,22 +95,35 @@ pub async fn hand_over(mut config: Config, folder: &Path, limit: Duration) -> an
         &config.registry.identity,
         Client::connect(&config.registry)?,
     );
-    let (link, area) = (
-        Arc::new(Link::new(identity)?),
-        identity.holder()?.identity.name,
-    );
+    let directory = pool::Directory::of(&folder.join(".."));
+    let link = Arc::new(Link::new(identity)?.resolving(move |it| directory.address(it)));
+    let area = identity.holder()?.identity.name;
     runner::hand_over(&area, &client, &Remote { link, address }, limit).await
 }
 
 /// As [`run`], within the caller's runtime and through any client.
 pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Result<()> {
+    serve_as(area, client, config, None).await
+}
+
+async fn serve_as(
+    area: &str,
+    client: &Client,
+    config: &Config,
+    member: Option<&Membership>,
+) -> anyhow::Result<()> {
     let _claim = config.claim_folders(area)?;
     let uploader = ArchiveUploader::open(area, config.upload_settings())?;
     let (mut around, outputs) = (Surroundings::real(config)?, station::outputs_folder(config));
     let mut door = None;
     if let Some(Standby { listen, peer }) = config.standby.clone() {
-        let link = Arc::new(Link::new(&config.registry.identity)?);
-        door = Some((link.clone(), Listener::bind(&listen).await?, peer.clone()));
+        let mut link = Link::new(&config.registry.identity)?;
+        if let Some((machine, directory)) = member.and_then(Membership::place) {
+            link = link.resolving(move |it| directory.address(it));
+            around.machine = Some(machine);
+        }
+        let link = Arc::new(link);
+        door = Some((link.clone(), Listener::bind(&listen).await?, listen));
         around.other = Some(Remote {
             link,
             address: peer,
@@ -130,18 +146,40 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
         }
         std::future::pending().await
     };
-    let server = telecontrol::RequestServer::new(station.clone());
+    let server = Arc::new(telecontrol::RequestServer::new(station.clone()));
     let answer_other = async {
         match &door {
-            Some((link, listener, peer)) => tokio::select! {
+            Some((link, listener, _)) => tokio::select! {
                 never = link.serve(listener, |it| server.answer(it)) => never,
-                never = link.keep_renewed(peer) => never,
+                never = link.keep_renewed(|| station.partner()) => never,
             },
             None => std::future::pending().await,
         }
     };
+    let report = async {
+        match member {
+            Some(_) => pooled::report(&station).await,
+            None => std::future::pending().await,
+        }
+    };
     let work = async {
-        api::start(config, client, &station).await?;
+        let routes = api::start(config, client, &station).await?;
+        if let Some(member) = member {
+            let own = pooled::Own {
+                area: area.into(),
+                config: config.clone(),
+                client: client.clone(),
+                station: station.clone(),
+                gateways: server.clone(),
+                remote: door.as_ref().map(|(link, _, address)| Remote {
+                    link: link.clone(),
+                    address: address.clone(),
+                }),
+            };
+            let listener = pool::http::bind(&member.socket)?;
+            let routes = routes.merge(pooled::routes(own));
+            tokio::spawn(pool::http::serve(listener, routes));
+        }
         tokio::select! {
             Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
             never = station.run(jobs, client) => match never {},
@@ -149,6 +187,7 @@ pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Resu
             never = station.release_idle_heap() => match never {},
             never = answer_other => match never {},
             never = server.serve_locally() => match never {},
+            never = report => match never {},
             stop = upload_archive => stop,
         }
     };

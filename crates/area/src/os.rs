@@ -94,6 +94,12 @@ pub fn share_slots(file: &File, count: usize) -> io::Result<&'static [Slot]> {
     }
 }
 
+/// All that this process has used.
+pub fn processor_time() -> std::time::Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.try_into().unwrap_or_default()
+}
+
 /// The name of the threads that compute summaries. Their priority can't tell them from the rest,
 /// which may have the lowest already.
 pub const SOLVER_THREAD: &std::ffi::CStr = c"solver";

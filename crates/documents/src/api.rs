@@ -100,16 +100,19 @@ async fn deliver(
     extract::Path(name): extract::Path<String>,
     body: Body,
 ) -> (StatusCode, String) {
-    let answer = match read_body(&name, body).await {
+    respond(match read_body(&name, body).await {
         Ok(bytes) => inlet.send(vec![(name, bytes.into())]).await.remove(0),
         Err(cause) => Answer::Invalid(cause),
-    };
+    })
+}
+
+pub fn respond(answer: Answer) -> (StatusCode, String) {
     let status = StatusCode::from_u16(answer.code()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
     (status, format!("{}\n", answer.text()))
 }
 
 /// A stated length that is too large is refused before any of the body is read.
-async fn read_body(name: &str, body: Body) -> Result<Vec<u8>, String> {
+pub async fn read_body(name: &str, body: Body) -> Result<Vec<u8>, String> {
     check_size(name, body.size_hint().lower().max(1))?;
     let (mut bytes, mut chunks) = (Vec::new(), body.into_data_stream());
     while let Some(chunk) = chunks.next().await {

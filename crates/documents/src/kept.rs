@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use disk::{Disk, Log, offload};
 use ledger::Revision;
 use summary::Digest;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 
 use crate::holdings::Fact;
 use crate::layout::{self, INDEX, INDEX_FORMAT, KEPT, stored_name};
@@ -27,6 +27,11 @@ pub struct Kept {
     /// A change waits here, so a disk that hangs takes only one thread.
     writer: Arc<Mutex<Writer>>,
     published: watch::Receiver<Arc<Holdings>>,
+}
+
+/// Keeps a store closed, until it is dropped.
+pub struct Closed {
+    _writer: OwnedMutexGuard<Writer>,
 }
 
 pub(crate) struct Writer {
@@ -137,6 +142,13 @@ impl Kept {
     /// what it lacks.
     pub async fn mend(&self) -> io::Result<()> {
         self.change(Writer::mend).await
+    }
+
+    /// Holds back every later change, so that no sender is told that this copy has its document.
+    pub async fn close(&self) -> Closed {
+        Closed {
+            _writer: self.writer.clone().lock_owned().await,
+        }
     }
 
     /// Waits for changes that are under way, whose callers may have gone.

@@ -26,7 +26,7 @@ pub use exchange::Inventory;
 pub use holdings::{Holdings, REMEMBERED};
 pub use inlet::{Inlet, Numbering, Role, Stray, Troubles, request};
 pub use judge::{File, Files, Reader, Snapshot, accept, judge, parse};
-pub use kept::{Kept, read_plain};
+pub use kept::{Closed, Kept, read_plain};
 pub use layout::KEPT;
 pub use ledger::Revision;
 pub use name::{ACK, MARKER, Name, Sent, check_size, is_alike};

@@ -13,7 +13,8 @@ const TLS_PORT: u16 = 19998;
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// Folders that `flexgate areas` runs, or single areas' folders or config files.
+    /// Folders that `flexgate areas` runs, or single areas' folders or config files. A folder with a
+    /// pool's settings stands for all of that pool's areas.
     pub areas: Vec<PathBuf>,
     /// The standby ports of the other machines that run them.
     pub peers: Vec<String>,

@@ -30,6 +30,9 @@ pub struct Copies {
     contacts: Vec<Contact>,
     /// The highest incarnation ever seen. A copy that is cut off goes on under a lower one.
     pub highest: u64,
+    /// The last sight of the copy that is handing over. Its files stand until its successor has written its
+    /// own, and so does this, within its lease.
+    bridge: Option<Sight>,
     /// The last `asked` of an active copy.
     clock: (Instant, Timestamp),
     /// Until then, it goes by this machine's clock.
@@ -41,6 +44,7 @@ impl Copies {
         Self {
             contacts: vec![Contact::Untried; count],
             highest: if count > 1 { highest } else { 0 },
+            bridge: None,
             clock,
             has_told_time: false,
         }
@@ -48,6 +52,7 @@ impl Copies {
 
     /// `None` says that the copy didn't answer.
     pub fn see(&mut self, copy: usize, sight: Option<Sight>, now: Instant) {
+        self.mend_bridge(copy, sight.as_ref(), now);
         // A lone copy's number may fall, after a restore of the registry.
         if let Some(sight) = sight.as_ref().filter(|_| self.contacts.len() > 1) {
             self.highest = self.highest.max(sight.picture.incarnation.unwrap_or(0));
@@ -58,6 +63,34 @@ impl Copies {
         }
     }
 
+    fn mend_bridge(&mut self, copy: usize, sight: Option<&Sight>, now: Instant) {
+        let is_ready = |it: &&Sight| !it.picture.is_changing_hands;
+        match (sight, &mut self.bridge) {
+            (Some(new), _) if new.picture.is_changing_hands => {
+                let last = self.active(now).filter(is_ready).cloned();
+                self.bridge = last.or(self.bridge.take());
+            }
+            (Some(new), Some(old))
+                if (copy, new.picture.incarnation) == (old.copy, old.picture.incarnation) =>
+            {
+                old.picture = new.picture.clone();
+            }
+            (_, Some(old)) if copy == old.copy => self.bridge = None,
+            (Some(new), Some(old)) if new.picture.incarnation > old.picture.incarnation => {
+                self.bridge = None
+            }
+            _ => {}
+        }
+    }
+
+    /// The copy whose outputs the masters get.
+    pub fn shown(&self, now: Instant) -> Option<&Sight> {
+        let (active, bridge) = (self.active(now), self.bridge.as_ref());
+        let ready = active.filter(|it| !it.picture.is_changing_hands);
+        (ready.or(bridge.filter(|it| now < it.asked.0 + LEASE))).or(active)
+    }
+
+    /// The one that is sent the readings.
     pub fn active(&self, now: Instant) -> Option<&Sight> {
         let mut found = None;
         for contact in &self.contacts {
@@ -80,4 +113,50 @@ impl Copies {
     pub fn time(&self, now: Instant) -> Timestamp {
         self.clock.1 + now.saturating_duration_since(self.clock.0)
     }
+}
+
+#[test]
+fn a_handover_is_bridged_until_either_copy_has_changed_its_files() {
+    let start = Instant::now();
+    let show = |steps: &[(usize, Option<u64>, bool)], later| {
+        let mut copies = Copies::new(2, 0, (start, Timestamp::UNIX_EPOCH));
+        for &(copy, incarnation, is_changing_hands) in
+            [(0, Some(1), false), (1, None, false)].iter().chain(steps)
+        {
+            let picture = Arc::new(Picture {
+                incarnation,
+                is_changing_hands,
+                ..Picture::default()
+            });
+            let asked = (start, Timestamp::UNIX_EPOCH);
+            copies.see(
+                copy,
+                Some(Sight {
+                    copy,
+                    picture,
+                    asked,
+                }),
+                start,
+            );
+        }
+        copies
+            .shown(start + later)
+            .and_then(|it| it.picture.incarnation)
+    };
+    let (displaced, claimed, now) = ((0, None, true), (1, Some(2), true), Duration::ZERO);
+    assert_eq!(show(&[displaced, claimed], now), Some(1));
+    assert_eq!(
+        show(&[claimed, (0, Some(1), false), displaced], now),
+        Some(1)
+    );
+    assert_eq!(show(&[displaced], LEASE), None);
+    assert_eq!(show(&[displaced, (0, None, false)], now), None);
+    assert_eq!(
+        show(&[displaced, claimed, (1, Some(2), false)], now),
+        Some(2)
+    );
+    assert_eq!(
+        show(&[displaced, (1, Some(2), false), (1, None, false)], now),
+        None
+    );
 }

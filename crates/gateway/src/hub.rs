@@ -219,7 +219,7 @@ impl Hub {
     /// Brings the image up to what is known of an area.
     pub fn review(&mut self, number: usize, now: Instant) {
         let area = &mut self.areas[number];
-        let (sight, time) = (area.copies.active(now), area.copies.time(now));
+        let (sight, time) = (area.copies.shown(now), area.copies.time(now));
         let picture = sight.map(|it| it.picture.clone());
         let lack = picture.as_ref().and_then(|it| area.lacks_point(it));
         let (lacks_point, complaint) = (lack.is_some(), area.courier.complaint(time));

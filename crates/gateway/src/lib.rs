@@ -19,6 +19,7 @@ mod image;
 mod outstation;
 mod points;
 mod poller;
+mod routes;
 mod setup;
 mod sites;
 mod tasks;
@@ -42,9 +43,10 @@ pub use config::Config;
 use copies::Copies;
 use hub::{Hub, Shared};
 pub use points::Extra;
+use routes::Route;
 use setup::Setup;
 pub use setup::{check, draft};
-use tasks::areas::{self, Route};
+use tasks::areas;
 
 /// How soon the masters hear that a period has ended, or an answer has lapsed.
 const TICK: Duration = Duration::from_millis(20);
@@ -68,6 +70,7 @@ async fn start(config: Arc<Config>, setup: Setup) -> Result<JoinSet<Infallible>>
     let Setup {
         points,
         routes,
+        pool,
         tls,
         ..
     } = setup;
@@ -95,6 +98,9 @@ async fn start(config: Arc<Config>, setup: Setup) -> Result<JoinSet<Infallible>>
     }
 
     let mut tasks = attend_areas(&hub, &routes);
+    if let Some((pool, folder)) = pool {
+        tasks.spawn(async move { pool.follow(&folder).await });
+    }
     tasks.spawn(areas::keep_highest(hub.clone(), disk, highest));
     tasks.spawn(tasks::masters::serve(
         hub.clone(),

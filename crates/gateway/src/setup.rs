@@ -1,6 +1,7 @@
 //! Reads the gateway's files, checks them against the areas' own, and drafts its points.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -10,13 +11,15 @@ use grid::Problems;
 use crate::Config;
 use crate::config::Tls;
 use crate::points::{self, Extra, Points};
-use crate::sites::{self, Sites};
-use crate::tasks::areas::Route;
+use crate::routes::Route;
+use crate::sites::{self, Site, Sites};
 use crate::tls::Handshake;
 
 pub struct Setup {
     pub points: Points,
     pub routes: BTreeMap<String, Arc<Route>>,
+    /// With its folder.
+    pub pool: Option<(Arc<pool::Peers>, PathBuf)>,
     pub tls: Option<Handshake>,
     /// What concerns only some areas or rows, and may come of a change in an area's files.
     pub problems: Vec<String>,
@@ -42,24 +45,34 @@ impl Setup {
         points.check_complete()?;
         let sites = sites::find(config, &mut problems)?;
         let mut routes = BTreeMap::new();
+        let open = |folder: &PathBuf| anyhow::Ok((pool::Peers::open(folder)?, folder.clone()));
+        let pool = sites::pool_folder(config)?.map(open).transpose()?;
+        if let Some((pool, _)) = &pool {
+            // An area that is down now may come later, on any machine.
+            for id in BTreeSet::from_iter(points.used().map(|it| &it.area)) {
+                routes.insert(id.clone(), Route::pooled(pool, id).into());
+            }
+        }
         for (id, site) in &sites {
+            let Site::Fixed(site) = site else { continue };
             match Route::new(site, sites::peers(config, site)) {
                 Ok(route) => drop(routes.insert(id.clone(), route.into())),
                 Err(error) => problems.push(format!("{error:#}")),
             }
         }
-        find_strays(config, &points, &sites, &mut problems);
+        find_strays(config, &points, sites, &mut problems);
         Ok(Self {
             tls: config.tls.as_ref().map(Tls::load).transpose()?,
             points,
             routes,
+            pool,
             problems,
         })
     }
 }
 
 /// Notes each row that can never have a value.
-fn find_strays(config: &Config, points: &Points, sites: &Sites, problems: &mut Vec<String>) {
+fn find_strays(config: &Config, points: &Points, sites: Sites, problems: &mut Vec<String>) {
     let mut rows = Problems::default();
     for point in points.used() {
         if !sites.contains_key(&point.area) {
@@ -70,8 +83,8 @@ fn find_strays(config: &Config, points: &Points, sites: &Sites, problems: &mut V
         }
     }
     for (id, site) in sites {
-        let mut own = points.used().filter(|it| it.area == *id).peekable();
-        match own.peek().map(|_| sites::names(id, site)) {
+        let mut own = points.used().filter(|it| it.area == id).peekable();
+        match own.peek().map(|_| site.names(&id)) {
             Some(Ok(names)) => (names.strays(own).into_iter())
                 .for_each(|(point, cause)| rows.add(points.error(point, cause))),
             Some(Err(error)) => problems.push(format!("{error:#}")),
@@ -105,8 +118,8 @@ pub fn draft(config: &Config, extras: &[Extra]) -> Result<String> {
     let sites = sites::find(config, &mut problems)?;
     ensure!(problems.is_empty(), problems.join("\n"));
     let names = sites
-        .iter()
-        .map(|(id, site)| Ok((id.clone(), sites::names(id, site)?)));
+        .into_iter()
+        .map(|(id, site)| Ok((id.clone(), site.names(&id)?)));
     let names = names.collect::<Result<_>>()?;
     let old = config
         .points

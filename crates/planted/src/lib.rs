@@ -40,6 +40,12 @@ pub enum Bug {
     AnsweredBeforeNote,
     /// 10: a document gets 200 before the standby has synced it.
     AnsweredOnOneDisk,
+    /// 10: a copy claims an area that has moved to other machines.
+    UnnamedCopyClaims,
+    /// 10: a machine becomes an area's standby before it has the documents.
+    NamedBeforeFilled,
+    /// 10: a copy is removed though the named ones may lack what it holds.
+    LeavesUnasked,
 }
 
 #[cfg(feature = "enabled")]

@@ -10,7 +10,7 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Serves `/metrics` and `/health` in the background, and returns the address that it bound.
 ///
@@ -21,6 +21,13 @@ pub async fn serve(
     registry: Registry,
     health: impl Fn() -> Result<(), String> + Send + Sync + 'static,
 ) -> anyhow::Result<SocketAddr> {
+    serve_routes(address, routes(registry, health)).await
+}
+
+pub fn routes(
+    registry: Registry,
+    health: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+) -> Router {
     let (registry, health) = (Arc::new(registry), Arc::new(health));
     let refresh = health.clone();
     let metrics = move || async move {
@@ -35,9 +42,12 @@ pub async fn serve(
             Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause + "\n"),
         }
     };
-    let routes = Router::new()
+    Router::new()
         .route("/metrics", get(metrics))
-        .route("/health", get(health));
+        .route("/health", get(health))
+}
+
+pub async fn serve_routes(address: SocketAddr, routes: Router) -> anyhow::Result<SocketAddr> {
     let listener = TcpListener::bind(address)
         .await
         .with_context(|| format!("can't serve metrics on {address}"))?;

@@ -6,8 +6,8 @@ use std::time::Instant;
 use clap::Parser;
 use flexgate_simulation::{
     Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_documents, simulate_grey,
-    simulate_horizon, simulate_hung, simulate_orders, simulate_pair, simulate_pieces,
-    simulate_plant, simulate_rough,
+    simulate_horizon, simulate_hung, simulate_moves, simulate_orders, simulate_pair,
+    simulate_pieces, simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
@@ -51,6 +51,9 @@ struct Args {
     /// Play thin links, starved processes, floods and slow readers as well, and then demand timely gates
     #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant", "horizon", "documents", "pieces"])]
     grey: bool,
+    /// Move a real station between three machines instead
+    #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant", "horizon", "documents", "pieces", "grey"])]
+    moves: bool,
 }
 
 fn main() -> ExitCode {
@@ -68,10 +71,12 @@ fn main() -> ExitCode {
         documents,
         pieces,
         grey,
+        moves,
     } = Args::parse();
     let simulate = match (bad_input, orders) {
         (true, _) => simulate_bad_input,
         (_, true) => simulate_orders,
+        _ if moves => |seed| simulate_moves(seed).0,
         _ if grey => simulate_grey,
         _ if deliveries => simulate_deliveries,
         _ if documents => |seed| simulate_documents(seed).0,

@@ -25,7 +25,10 @@ use std::time::Duration;
 
 use rand::Rng;
 
-pub use plant::{simulate_documents, simulate_hung, simulate_pair, simulate_plant, simulate_rough};
+pub use plant::{
+    simulate_documents, simulate_hung, simulate_moves, simulate_pair, simulate_plant,
+    simulate_rough,
+};
 pub use verdict::Verdict;
 pub use world::{Limp, Loss, World};
 

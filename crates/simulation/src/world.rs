@@ -35,9 +35,9 @@ pub fn replica_name(id: u64) -> String {
     format!("registry-{id}")
 }
 
-/// The second copy of an area runs on a machine called `AREA@2`.
+/// Further copies of an area run on machines called `AREA@2` and `AREA@3`.
 pub(crate) fn identity_on(machine: &str) -> &str {
-    machine.trim_end_matches("@2")
+    machine.split('@').next().unwrap_or(machine)
 }
 
 /// What becomes of a stopped machine's disk.
@@ -109,7 +109,7 @@ impl Machine {
 }
 
 pub(crate) struct Running {
-    process: Process,
+    pub process: Process,
     /// Ends with the cause if the process stops by itself.
     main: JoinHandle<String>,
     pub started_ns: u64,

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use flexgate_simulation::{
-    Loss, Verdict, World, simulate, simulate_deliveries, simulate_documents, simulate_pieces,
+    Loss, Verdict, World, simulate, simulate_deliveries, simulate_documents, simulate_moves,
+    simulate_pieces,
 };
 use objects::Condition;
 use planted::Bug;
@@ -103,6 +104,21 @@ fn each_breach_of_the_rules_for_documents_is_caught() {
         planted::plant(Some(bug));
         let mut failures = (0..32).flat_map(|seed| simulate_documents(seed).0.failures);
         assert!(failures.any(|it| it.contains(sign)), "{bug:?}");
+        planted::plant(None);
+    });
+}
+
+#[test]
+fn each_breach_of_the_rules_for_moves_is_caught() {
+    let bugs = [
+        Bug::UnnamedCopyClaims,
+        Bug::NamedBeforeFilled,
+        Bug::LeavesUnasked,
+    ];
+    bugs.into_par_iter().for_each(|bug| {
+        planted::plant(Some(bug));
+        let mut failures = (0..32).flat_map(|seed| simulate_moves(seed).0.failures);
+        assert!(failures.any(|it| it.contains(" got 20")), "{bug:?}");
         planted::plant(None);
     });
 }

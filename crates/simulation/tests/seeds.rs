@@ -2,8 +2,8 @@
 
 use flexgate_simulation::{
     simulate, simulate_bad_input, simulate_deliveries, simulate_documents, simulate_grey,
-    simulate_horizon, simulate_hung, simulate_orders, simulate_pair, simulate_pieces,
-    simulate_plant, simulate_rough,
+    simulate_horizon, simulate_hung, simulate_moves, simulate_orders, simulate_pair,
+    simulate_pieces, simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
 
@@ -102,6 +102,22 @@ fn no_document_that_got_200_is_lost_or_undone() {
     let answered: usize = (0..16).into_par_iter().map(run).sum();
     // An area that gave no 200 would break no promise either.
     assert!(answered > 16 * 5, "{answered}");
+}
+
+#[test]
+fn an_area_that_moves_between_failing_machines_keeps_its_promises() {
+    let run = |seed| {
+        let (verdict, counts) = simulate_moves(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+        counts
+    };
+    let sum = |a: [usize; 2], b: [usize; 2]| [a[0] + b[0], a[1] + b[1]];
+    let [removed, accepted] = (0..12).into_par_iter().map(run).reduce(|| [0; 2], sum);
+    // An area that never moved, or gave no 200, would break no promise either.
+    assert!(
+        removed > 12 * 2 && accepted > 12 * 5,
+        "{removed} {accepted}"
+    );
 }
 
 #[test]

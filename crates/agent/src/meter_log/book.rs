@@ -92,6 +92,35 @@ impl Book {
         (self.highest, self.held) = (self.highest.max(held.revision), held);
     }
 
+    /// Every row that stands, as if the repeats that are held back had been released.
+    pub fn standing(&self) -> Stored {
+        let mut rows = self.rows.clone();
+        for (&at, &exchange) in &self.held.rows {
+            let rank = Rank::Numbered(self.held.revision);
+            let stage = match self.unsent[0].contains(&at) {
+                true => Stage::New,
+                false => Stage::Repeated,
+            };
+            let row = Row {
+                exchange,
+                rank,
+                stage,
+            };
+            rows.insert(at, row);
+        }
+        rows.into_iter().collect()
+    }
+
+    /// Takes those of another copy's rows that outrank its own.
+    pub fn merge(&mut self, rows: Stored) {
+        for (at, row) in rows {
+            if self.rank(at) < Some(row.rank.in_effect()) {
+                self.has_unsaved_repeats |= self.held.rows.remove(&at).is_some();
+                self.put(at, row);
+            }
+        }
+    }
+
     pub fn highest(&self) -> Revision {
         (self.registry_progress).map_or(self.highest, |it| it.highest.max(self.highest))
     }

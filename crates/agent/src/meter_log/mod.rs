@@ -5,6 +5,7 @@
 
 mod book;
 mod earlier;
+mod history;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -16,6 +17,7 @@ use ledger::{AreaView, MeterReading, Rank, Revision};
 use tokio::sync::{Notify, watch};
 
 use book::{Book, Stage, Unsaved};
+pub use history::MeterHistory;
 
 const FOLDER: &str = "meter";
 const FORMAT: Format = Format {

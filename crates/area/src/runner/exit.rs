@@ -56,6 +56,7 @@ impl StationRunner {
             && let Some(alarm) = withdraw(&self.config, has_named, cause)
         {
             self.running_changed.send_replace(());
+            self.written.send_replace(());
             self.instructed.send_replace(None);
             self.status.send_modify(|status| status.stop(alarm));
             self.status.borrow().write(&self.config.state).ok();

@@ -207,6 +207,7 @@ impl StationRunner {
         if written.day == Some(Ok(())) {
             self.instructed.send_replace(None);
         }
+        self.written.send_replace(());
         self.post.send(Event::Written(written, now.steady));
     }
 

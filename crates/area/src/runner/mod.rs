@@ -10,6 +10,7 @@ mod meter;
 mod opening;
 mod outputs_timestamp;
 mod pair;
+mod pooled;
 mod site;
 mod solver;
 pub(crate) mod telecontrol;
@@ -35,7 +36,8 @@ use station::{Config, Status};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio::sync::{Notify, watch};
 
-pub(crate) use exit::{OutputsLock, stop_early};
+pub(crate) use exit::OutputsLock;
+pub use exit::stop_early;
 use intake::Intake;
 use outputs_timestamp::OutputsTimestamp;
 use pair::Pair;
@@ -53,6 +55,9 @@ pub struct Surroundings {
     pub has_threads: bool,
     /// The area's other copy.
     pub other: Option<Remote>,
+    /// This machine's name, in a pool of several. `other` then takes machines' names for addresses, and
+    /// has the one to begin with, or an empty one.
+    pub machine: Option<String>,
     /// Differs for each machine, and each time that it boots.
     pub boot: String,
     /// A folder in the machine's memory, which outlasts the process.
@@ -70,6 +75,7 @@ impl Surroundings {
             disk: Arc::new(RealDisk::open(&config.state)?),
             has_threads: true,
             other: None,
+            machine: None,
             boot: this_boot(),
             memory: Some("/dev/shm".into()),
         })
@@ -96,6 +102,10 @@ pub struct StationRunner {
     pub(crate) instructed: watch::Sender<Option<String>>,
     /// Changes when `running.csv` may have.
     pub(crate) running_changed: watch::Sender<()>,
+    /// Changes when any output file may have.
+    written: watch::Sender<()>,
+    /// The incarnation of its last claim.
+    claimed: watch::Sender<Option<u64>>,
 
     state: Mutex<(State, mpsc::Receiver<Event>)>,
     post: EventSender,

@@ -15,7 +15,7 @@ use tokio::sync::mpsc::unbounded_channel;
 use tokio::sync::{Notify, watch};
 
 use super::intake::{self, Intake};
-use super::pair::Pair;
+use super::pair::{Pair, Place};
 use super::solver::Solver;
 use super::{EventSender, Jobs, StationRunner, Surroundings, lock};
 use crate::runner::outputs_timestamp::OutputsTimestamp;
@@ -119,7 +119,8 @@ impl StationRunner {
         );
         let start = found.start;
         lock(&solver.quota_budget).resume(start.record.quota);
-        let pair = |other| Pair::new(other, &start.record).into();
+        let place = (around.machine.clone()).map(|it| Place::open(it, &*around.disk));
+        let pair = |other| Pair::new(other, place, &start.record).into();
         let pair = around.other.clone().map(pair);
         let state = State::new(config, start, (around.clocks)());
         let station = Arc::new_cyclic(|station| Self {
@@ -128,6 +129,8 @@ impl StationRunner {
             status: watch::Sender::new(Status::fresh()),
             instructed: watch::Sender::default(),
             running_changed: watch::Sender::default(),
+            written: watch::Sender::default(),
+            claimed: watch::Sender::default(),
             state: Mutex::new((state, events)),
             post: EventSender(sender, Arc::default()),
             past: past::PastFile::new(config),

@@ -22,7 +22,6 @@ use summary::{Delivery, Digest};
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
-use super::pair::Role;
 use super::{StationRunner, lock};
 
 /// How long a verification waits for the outputs of the periods before its own.
@@ -231,6 +230,10 @@ impl Site for StationRunner {
         }
     }
 
+    fn is_at_home(&self) -> Option<bool> {
+        self.pool_place().map(|it| it.may_claim())
+    }
+
     async fn keeps(self: &Arc<Self>) -> Option<Digest> {
         let pair = self.pair.clone()?;
         let left = (*lock(&pair.keeps))?;
@@ -245,7 +248,9 @@ impl Site for StationRunner {
     }
 
     fn hear_inputs(&self, noted: &[u8]) {
-        self.post.send(Event::Noted(Note::decode(noted)));
+        let note = Note::decode(noted);
+        self.pool_place().inspect(|it| it.hear(note.homes.clone()));
+        self.post.send(Event::Noted(note));
     }
 
     async fn next_inputs(self: &Arc<Self>, noted: &[u8]) -> Vec<u8> {
@@ -253,7 +258,8 @@ impl Site for StationRunner {
     }
 
     fn inputs_noted(&self) {
-        self.note_requests.grant();
+        let homes = self.note_requests.grant();
+        self.pool_place().inspect(|it| it.hear(homes));
     }
 
     async fn given_way(self: &Arc<Self>) {
@@ -299,9 +305,10 @@ impl Site for StationRunner {
     }
 
     async fn take_over(self: &Arc<Self>, incarnation: u64, token: u64) {
+        self.claimed.send_replace(Some(incarnation));
         if let Some(pair) = &self.pair {
-            pair.role.send_replace(Role::Active { incarnation, token });
-            lock(&pair.keeps).take();
+            let now = self.horizon.borrow().clock.time(self.now());
+            pair.take_over(incarnation, token, now);
         }
         self.blocking(|station| {
             // No update may come between these steps.

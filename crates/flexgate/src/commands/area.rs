@@ -1,5 +1,6 @@
 //! `flexgate area`, `areas` and `handover`.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -25,12 +26,21 @@ pub struct AllArgs {
     /// Holds a folder for each area, which is named by its ID and has its config.toml
     #[arg(value_name = "DIR")]
     folder: PathBuf,
-    /// The other machine that runs the same areas
+    /// This machine's name in pool.toml [default: the one with an address of this host]
+    #[arg(long, value_name = "NAME")]
+    machine: Option<String>,
+    /// With no pool.toml, the other machine that runs the same areas
     #[arg(long, value_name = "HOST:PORT")]
     peer: Option<String>,
-    /// Where that machine reaches this one [default: the same port, on every IPv4 address]
-    #[arg(long, value_name = "ADDRESS:PORT", requires = "peer")]
+    /// Where other machines reach this one [default: its port in pool.toml or the peer's, on every IPv4 address]
+    #[arg(long, value_name = "ADDRESS:PORT")]
     listen: Option<String>,
+    /// Where to serve the API for all areas [default: as in pool.toml]
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    api: Option<SocketAddr>,
+    /// Where to serve this machine's metrics [default: as in pool.toml]
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    metrics: Option<SocketAddr>,
 }
 
 #[derive(clap::Args)]
@@ -42,13 +52,17 @@ pub struct HandoverArgs {
     patience: u32,
 }
 
-fn block_on(work: impl Future<Output = Result<()>>) -> Result<()> {
+pub fn block_on(work: impl Future<Output = Result<()>>) -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().build()?.block_on(work)
 }
 
 pub fn run(args: Args) -> Result<()> {
     let mut config: Config = enter(&args.config)?;
+    let mut member = pool::Membership::own();
+    if config.standby.is_some() {
+        member.iter_mut().for_each(pool::Membership::stay_put);
+    }
     if let Some(peer) = args.peer.filter(|_| config.standby.is_none()) {
         // The machine's port finds an area by its folder's name.
         if let Ok(holder) = config.registry.identity.holder() {
@@ -61,19 +75,22 @@ pub fn run(args: Args) -> Result<()> {
         let listen = Standby::relayed();
         config.standby = Some(Standby { listen, peer });
     }
-    area::run(config)
+    area::run(config, member)
 }
 
 pub fn run_all(args: AllArgs, log_json: bool) -> Result<()> {
-    let standby = args.peer.map(|peer| {
-        let port = peer
-            .rsplit_once(':')
-            .and_then(|it| it.1.parse::<u16>().ok());
-        let port = port.context("--peer must be HOST:PORT, such as b.example:7480")?;
-        let listen = args.listen.unwrap_or(format!("0.0.0.0:{port}"));
-        anyhow::Ok(Standby { listen, peer })
-    });
-    block_on(pool::run_all(&args.folder, standby.transpose()?, log_json))
+    let options = pool::Options {
+        machine: args.machine,
+        listen: args.listen,
+        api: args.api,
+        metrics: args.metrics,
+        peer: args.peer,
+        log_json,
+        withdraw: area::withdraw,
+    };
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(2).enable_all().build()?;
+    match runtime.block_on(pool::run(&args.folder, options))? {}
 }
 
 pub fn hand_over(args: HandoverArgs) -> Result<()> {

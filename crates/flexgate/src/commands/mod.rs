@@ -17,6 +17,7 @@ mod generate;
 mod import;
 mod inputs;
 mod plot;
+mod pool;
 mod registry;
 mod reprove;
 mod retrieve;
@@ -65,6 +66,8 @@ pub enum Command {
     Area(area::Args),
     /// Run all of an operator's areas, one process each
     Areas(area::AllArgs),
+    /// Look at a pool of machines, and move its areas
+    Pool(pool::Args),
     /// Move this machine's areas to their standby
     Handover(area::HandoverArgs),
     /// Connect an operator's areas to its control room, by IEC 60870-5-104
@@ -118,6 +121,7 @@ impl Command {
             Self::Scheduler(args) => scheduler::run(args),
             Self::Area(args) => area::run(args),
             Self::Areas(args) => area::run_all(args, log_json),
+            Self::Pool(args) => pool::run(args),
             Self::Handover(args) => area::hand_over(args),
             Self::Gateway(args) => gateway::run(args),
             Self::Console(args) => console::run(args),

@@ -18,12 +18,16 @@ pub struct Names {
 impl Names {
     pub fn read(config: &station::Config) -> grid::Result<Self> {
         let area = station::inputs::read_area(&config.folder)?;
+        Ok(Self::of(&area, &config.ties))
+    }
+
+    pub fn of(area: &grid::Area, ties: &[agent::Tie]) -> Self {
         let tie = |it: &agent::Tie| (it.tie.clone(), area.branches().row(&it.branch).ok());
-        Ok(Self {
+        Self {
             devices: Vec::from_iter(area.devices.iter().map(|it| (it.id.clone(), it.kind))),
             branches: area.branches().clone(),
-            ties: config.ties.iter().map(tie).collect(),
-        })
+            ties: ties.iter().map(tie).collect(),
+        }
     }
 
     pub fn is_tie(&self, row: usize) -> bool {

@@ -2,21 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, anyhow};
 use disk::{Disk, Format};
-use protocol::Transport;
-use protocol::pair::Link;
-use serde::de::DeserializeOwned;
-use station::telecontrol::{Outlook, Request, local_address};
+use station::telecontrol::{Outlook, Request};
 use tokio::time::{sleep, timeout};
 
 use super::Failure;
 use crate::copies::{LEASE, Sight};
 use crate::hub::Shared;
+use crate::routes::Route;
 
 const RETRY: Duration = Duration::from_millis(250);
 /// Lets the rest of a burst come first, such as a meter's Q after its P, or a transfer's second breaker.
@@ -30,57 +27,17 @@ const HIGHEST: Format = Format {
 };
 const HIGHEST_FILE: &str = "incarnations";
 
-/// The ways to one area's copies. The first copy is this machine's.
-pub struct Route {
-    link: Link,
-    state: PathBuf,
-    peers: Vec<String>,
-}
-
-impl Route {
-    pub fn new(site: &station::Config, peers: Vec<String>) -> Result<Self> {
-        Ok(Self {
-            link: Link::new(&site.registry.identity)?,
-            state: site.state.clone(),
-            peers,
-        })
-    }
-
-    pub fn copies(&self) -> usize {
-        1 + self.peers.len()
-    }
-
-    async fn call<T: DeserializeOwned>(
-        &self,
-        copy: usize,
-        request: &Request,
-        limit: Duration,
-    ) -> Result<T> {
-        let address = match copy {
-            0 => local_address(&self.state).context("its state folder")?,
-            _ => self.peers[copy - 1].clone(),
-        };
-        let method = match request {
-            Request::Look { .. } => "look",
-            Request::Take(_) => "take",
-        };
-        let call = timeout(limit, self.link.call(&address, method, request.encode()));
-        let reply = call.await.ok().context("it doesn't answer")?;
-        let reply = reply.map_err(|error| match error {
-            protocol::Error::Unknown(cause) => anyhow!(cause),
-            error => error.into(),
-        })?;
-        serde_json::from_slice(&reply).context("it runs another version of flexgate")
-    }
-}
-
 pub async fn watch(hub: Shared, area: usize, route: Arc<Route>, copy: usize) -> Infallible {
     let (mut known, mut failure) = (None::<(_, Arc<_>)>, Failure::default());
     let id = hub.lock().areas[area].id.clone();
-    let at = copy
-        .checked_sub(1)
-        .map_or("this machine", |it| &route.peers[it]);
+    let see = |sight| {
+        let (mut hub, now) = (hub.lock(), Instant::now());
+        hub.areas[area].copies.see(copy, sight, now);
+        hub.review(area, now);
+        hub.areas[area].copies.highest
+    };
     loop {
+        let at = route.locate(copy, || _ = see(None)).await;
         let (sent, seen) = (Instant::now(), known.as_ref().map(|it| it.0));
         let masters = Some(hub.lock().masters(area, sent));
         let outlook = route
@@ -100,14 +57,7 @@ pub async fn watch(hub: Shared, area: usize, route: Arc<Route>, copy: usize) -> 
                 asked,
             })
         });
-        let highest = {
-            let (mut hub, now) = (hub.lock(), Instant::now());
-            hub.areas[area]
-                .copies
-                .see(copy, sight.as_ref().ok().cloned(), now);
-            hub.review(area, now);
-            hub.areas[area].copies.highest
-        };
+        let highest = see(sight.as_ref().ok().cloned());
         let error = match sight.map(|it| it.picture.incarnation) {
             Ok(Some(own)) if own < highest => {
                 anyhow!("its incarnation is {own}, and {highest} has been seen")

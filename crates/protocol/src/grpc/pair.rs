@@ -32,7 +32,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::renewed::CallerVerifier;
-use super::tls::{Keys, Reloading, provider};
+pub use super::tls::provider;
+use super::tls::{Keys, Reloading};
 use crate::{Caller, Credentials, Error, Transport, pki};
 
 const PROTOCOL: &[u8] = b"flexgate-pair-4";
@@ -45,12 +46,13 @@ const PIECE_BYTES: usize = 64 << 10;
 const MOST_BYTES: usize = 1 << 30;
 /// How long a handshake, a piece or an answer may take.
 const SILENCE: Duration = Duration::from_secs(30);
-/// Each area may have four.
-const MOST_CONNECTIONS: usize = 1200;
+/// Each area may have five, and more for gateways.
+const MOST_CONNECTIONS: usize = 4000;
 
-trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
+pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
-type Stream = Box<dyn Duplex>;
+pub type Stream = Box<dyn Duplex>;
+type Resolve = Box<dyn Fn(&str) -> Option<String> + Send + Sync>;
 /// With the secret that comes of the first key.
 type Settings = (TlsConnector, TlsAcceptor, Digest);
 
@@ -61,6 +63,7 @@ pub struct Link {
     area: String,
     credentials: Credentials,
     tls: Reloading<Settings>,
+    resolve: Resolve,
     idle: Mutex<BTreeMap<(String, &'static str), Idle>>,
 }
 
@@ -76,8 +79,25 @@ impl Link {
             area: credentials.holder()?.identity.name,
             credentials: credentials.clone(),
             tls: Reloading::new(credentials, settings)?,
+            resolve: Box::new(|_| None),
             idle: Mutex::default(),
         })
+    }
+
+    /// Looks each address up before dialling it, so that callers may give a machine's name.
+    pub fn resolving(
+        self,
+        resolve: impl Fn(&str) -> Option<String> + Send + Sync + 'static,
+    ) -> Self {
+        let resolve = Box::new(resolve);
+        Self { resolve, ..self }
+    }
+
+    async fn dial(&self, address: &str) -> Result<Stream> {
+        let resolved = (self.resolve)(address);
+        let address = resolved.as_deref().unwrap_or(address);
+        ensure!(address.contains(':'), "no address of {address} is known");
+        dial(address, &self.area).await
     }
 
     pub async fn serve<F: Future<Output = Bytes>>(
@@ -108,10 +128,12 @@ impl Link {
 
     /// Gives this copy's key to the one at `address` whenever that has failed to renew its own. The
     /// registry can't tell a copy on an old disk from a thief, but the config file names its address.
-    pub async fn keep_renewed(&self, address: &str) -> Infallible {
+    pub async fn keep_renewed(&self, address: impl Fn() -> Option<String>) -> Infallible {
         loop {
             sleep(LOOK_AT_KEYS_EVERY).await;
-            if let Err(error) = self.offer_keys(address).await {
+            if let Some(address) = address()
+                && let Err(error) = self.offer_keys(&address).await
+            {
                 tracing::debug!("the other copy's certificate is unknown: {error:#}");
             }
         }
@@ -124,7 +146,7 @@ impl Link {
         if holder.renewal.is_none() {
             return Ok(());
         }
-        let stream = dial(address, &self.area).await?;
+        let stream = self.dial(address).await?;
         let connector = tls.0.with_alpn(vec![KEYS_PROTOCOL.into()]);
         let stream = limited(connector.connect("pair".try_into()?, stream)).await?;
         let other = super::tls::holder(stream.get_ref().1)?;
@@ -153,7 +175,7 @@ impl Link {
         let mut stream = match idle {
             Some(idle) => idle.stream,
             None => {
-                let stream = dial(address, &self.area).await?;
+                let stream = self.dial(address).await?;
                 let stream = limited(tls.0.connect("pair".try_into()?, stream)).await?;
                 let [own, theirs] = passwords(tls.2, stream.get_ref().1)?;
                 greet(Box::new(stream), own, theirs).await?
@@ -245,7 +267,8 @@ fn tuned(stream: TcpStream) -> io::Result<Stream> {
     Ok(Box::new(stream))
 }
 
-async fn dial(address: &str, area: &str) -> Result<Stream> {
+/// Reaches whatever has that name at a machine's port.
+pub async fn dial(address: &str, area: &str) -> Result<Stream> {
     let mut stream = match address.strip_prefix(LOCAL) {
         Some(path) => Box::new(limited(UnixStream::connect(path)).await?),
         None => tuned(limited(TcpStream::connect(address)).await?)?,
@@ -254,7 +277,7 @@ async fn dial(address: &str, area: &str) -> Result<Stream> {
     Ok(stream)
 }
 
-async fn read_name(stream: &mut Stream) -> Result<String> {
+pub async fn read_name(stream: &mut Stream) -> Result<String> {
     let read = async {
         let mut name = String::new();
         while name.len() < 256 {

@@ -329,7 +329,7 @@ pub(crate) fn read(path: &Path) -> Result<String> {
 }
 
 /// Reads a file that holds a private key, and refuses one that others could read.
-pub(crate) fn read_private(path: &Path) -> Result<String> {
+pub fn read_private(path: &Path) -> Result<String> {
     let text = read(path)?;
     ensure!(
         fs::metadata(path)?.permissions().mode() & 0o077 == 0,

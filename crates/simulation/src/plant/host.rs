@@ -31,6 +31,8 @@ pub struct Machine {
     pub boots: u32,
     /// It is apart from the state's disk, so a fault may strike either or both.
     pub folder: Arc<SimulatedDisk>,
+    /// Whether its copy has left it, in a pool.
+    pub is_vacant: bool,
     station: Weak<StationRunner>,
 }
 
@@ -50,6 +52,7 @@ impl Host {
             clock_error: SignedDuration::ZERO,
             boots: 0,
             folder: SimulatedDisk::new(seed).into(),
+            is_vacant: false,
             station: Weak::new(),
         };
         Self {
@@ -150,6 +153,9 @@ impl Host {
             has_threads: false,
             memory: Some(self.config.state.clone()),
             boot: format!("{} {}", self.name, self.machine().boots),
+            machine: (self.config.standby.as_ref())
+                .filter(|it| it.peer.is_empty())
+                .map(|_| self.name.into()),
             other: (self.config.standby.as_ref()).map(|it| self.remote(&it.peer)),
         };
         let opened = Kept::open(self.folder()).await;

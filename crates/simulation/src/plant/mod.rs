@@ -7,6 +7,7 @@ mod deliveries;
 mod feeder;
 mod host;
 mod hung;
+mod moves;
 mod pair;
 mod returns;
 mod rough;
@@ -25,14 +26,15 @@ use rand::Rng;
 pub use deliveries::simulate_documents;
 use feeder::{Feeder, start_of};
 pub use host::Host;
+pub use moves::simulate_moves;
 
 use crate::world::{AREAS, replica_name};
 use crate::{Loss, Verdict, World};
 
 /// It has no tie, but in a rough run.
 const AREA: &str = "a4";
-/// Its machines.
-const COPIES: [&str; 2] = [AREA, "a4@2"];
+/// Its machines. Only a pool has the third.
+const COPIES: [&str; 3] = [AREA, "a4@2", "a4@3"];
 const REPLICAS: u64 = 3;
 const ROUNDS: usize = 36;
 const PROMISED: Duration = Duration::from_secs(3);
@@ -147,7 +149,7 @@ impl Run {
             let mut config = station::Config::new(folder.join("input"), folder, registry);
             config.standby = (copies > 1).then(|| station::Standby {
                 listen: name.into(),
-                peer: COPIES[1 - copy].into(),
+                peer: if copies > 2 { "" } else { COPIES[1 - copy] }.into(),
             });
             let host = Host::new(name, config, world.network.clone(), seed + copy as u64);
             world.sites[name].plant().host = Some(host.clone());
@@ -182,7 +184,8 @@ impl Run {
     }
 
     fn deliver(&self, name: &str, text: &str) {
-        self.deliver_to(&[0, 1][..self.hosts.len()], name, text);
+        let copies = (0..self.hosts.len()).filter(|it| !self.hosts[*it].machine().is_vacant);
+        self.deliver_to(&Vec::from_iter(copies), name, text);
     }
 
     /// Until the area first starts, files have plain names.

@@ -49,7 +49,7 @@ impl Run {
     /// for the running period must stay unless the batteries' charge may have come to matter.
     pub(super) fn check_takeover(&mut self) {
         self.heal();
-        COPIES.iter().for_each(|it| self.world.start(it));
+        COPIES[..2].iter().for_each(|it| self.world.start(it));
         self.feeder.loads.clear();
         self.forecast(0);
         self.deliver("outages.csv", "id");

@@ -31,7 +31,7 @@ impl Run {
 
     fn settle(&mut self) {
         self.heal();
-        COPIES.iter().for_each(|it| self.world.start(it));
+        COPIES[..2].iter().for_each(|it| self.world.start(it));
         self.watch(2 * TAKEOVER);
     }
 

@@ -17,6 +17,10 @@ impl State {
         self.withhold(false);
     }
 
+    pub fn awaits_other_copy(&self) -> bool {
+        self.role.withholds
+    }
+
     fn withhold(&mut self, withholds: bool) {
         if std::mem::replace(&mut self.role.withholds, withholds) != withholds {
             self.change();

@@ -10,6 +10,7 @@ mod confirming;
 mod contradiction;
 mod device_ids;
 mod execution;
+mod homes;
 mod masters;
 mod messages;
 mod note;
@@ -41,6 +42,7 @@ use summary::Digest;
 
 pub use contradiction::drift_mva;
 pub use execution::PATIENCE;
+pub use homes::Homes;
 pub use messages::{Command, Event, Job};
 pub use note::Note;
 pub use note_check::NoteCitations;

@@ -22,6 +22,8 @@ pub struct Note {
     cited: Vec<Citation>,
     pub points: Option<LastMove>,
     pub carriers: Carriers,
+    /// Only in a pool. The station leaves these to its runner.
+    pub homes: Option<super::Homes>,
 }
 
 /// A document that has been in use.

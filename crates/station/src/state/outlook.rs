@@ -25,6 +25,8 @@ impl State {
         let trial = self.heard.as_ref().filter(|it| !it.is_live);
         let picture = Picture {
             incarnation,
+            is_changing_hands: self.output_writer.named != incarnation
+                && (incarnation.is_some() || self.is_waiting()),
             trial_cycle: trial.map(|it| it.start),
             periods: periods.take(2).collect(),
             ..Picture::default()

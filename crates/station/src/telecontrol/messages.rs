@@ -159,6 +159,10 @@ pub struct Outlook {
 pub struct Picture {
     /// `None` unless this copy runs the area, as far as it knows.
     pub incarnation: Option<u64>,
+    /// Whether its files have yet to follow its role: it has been displaced and they still stand, or it has
+    /// taken over and they don't name it yet.
+    #[serde(default)]
+    pub is_changing_hands: bool,
     /// The start of the open cycle, if periods don't pass by the clock.
     pub trial_cycle: Option<Timestamp>,
     /// The first two that have yet to end, in order.

@@ -46,18 +46,22 @@ impl StationRunner {
     }
 
     /// The active copy's call. Afterwards a name means the same proof in both archives.
-    pub(super) async fn compare_archives(self: &Arc<Self>, pair: &Pair) -> Result<Vec<Owed>> {
+    pub(super) async fn compare_archives(
+        self: &Arc<Self>,
+        pair: &Pair,
+        other: &str,
+    ) -> Result<Vec<Owed>> {
         let Some(folder) = self.config.archive.clone() else {
             return Ok(Vec::new());
         };
         let own = self
             .blocking(move |it| anyhow::Ok((it.catalogue(&folder)?, archive::pruned(&folder)?)));
         let (own, pruned) = own.await?;
-        let mut others: BTreeSet<Digest> = pair.other.call(Request::Compare(own)).await?;
+        let mut others: BTreeSet<Digest> = pair.call_at(other, Request::Compare(own)).await?;
         others.retain(|it| !pruned.contains(it));
         match others.is_empty() {
             true => Ok(Vec::new()),
-            false => pair.other.call(Request::Describe(others)).await,
+            false => pair.call_at(other, Request::Describe(others)).await,
         }
     }
 
@@ -116,11 +120,14 @@ impl StationRunner {
     }
 
     /// Brings a proof from the other copy, after its pages.
-    pub(super) async fn collect(self: &Arc<Self>, pair: &Pair, owed: Owed) -> Result<()> {
-        let read = |item: &Item, span| {
-            pair.other
-                .call::<ByteBuf>(Request::Read(item.clone(), span))
-        };
+    pub(super) async fn collect(
+        self: &Arc<Self>,
+        pair: &Pair,
+        other: &str,
+        owed: Owed,
+    ) -> Result<()> {
+        let read =
+            |item: &Item, span| pair.call_at::<ByteBuf>(other, Request::Read(item.clone(), span));
         for pack in &owed.packs {
             let item = pack.clone();
             if self.blocking(move |it| it.has(&item)).await? {
@@ -191,7 +198,7 @@ impl StationRunner {
         )
     }
 
-    fn catalogue(&self, folder: &Path) -> Result<Catalogue> {
+    pub(super) fn catalogue(&self, folder: &Path) -> Result<Catalogue> {
         let stock = &self.pair.as_ref().context("it is one of a pair")?.stock;
         let (known, mut now) = (lock(stock).digests.clone(), Digests::new());
         for Item { name, .. } in self.items(FileBatch::Archive, false, archive::is_proof)? {

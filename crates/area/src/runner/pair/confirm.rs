@@ -7,7 +7,7 @@ use std::time::Duration;
 use documents::{Answer, Id, Kept, Numbering};
 use planted::Bug;
 use station::inputs::{METER, is_noted};
-use station::state::{Note, State, TICK};
+use station::state::{Homes, Note, State, TICK};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -25,15 +25,17 @@ const RELAYING: Duration = Duration::from_millis(4500);
 #[derive(Default)]
 pub struct NoteRequests {
     wished: watch::Sender<u64>,
-    /// How many the note that is on its way answers, and how many the registry has answered.
-    sent: std::sync::Mutex<u64>,
+    /// How many the note that is on its way answers, with its homes, and how many the registry has answered.
+    sent: std::sync::Mutex<(u64, Option<Homes>)>,
     granted: watch::Sender<u64>,
 }
 
 impl NoteRequests {
-    /// The registry has taken the last of [`StationRunner::next_note`].
-    pub fn grant(&self) {
-        self.granted.send_replace(*lock(&self.sent));
+    /// The registry has taken the last of [`StationRunner::next_note`], which had these homes.
+    pub fn grant(&self) -> Option<Homes> {
+        let (wished, homes) = lock(&self.sent).clone();
+        self.granted.send_replace(wished);
+        homes
     }
 
     async fn wish(&self) {
@@ -49,19 +51,24 @@ impl StationRunner {
     pub(in crate::runner) async fn next_note(self: &Arc<Self>, noted: &[u8]) -> Vec<u8> {
         let (note_requests, noted) = (&self.note_requests, Note::decode(noted));
         let (mut wishes, mut notes) = (note_requests.wished.subscribe(), self.to_note.subscribe());
+        let mut moves = self.watch_whereabouts();
         loop {
             let wished = *wishes.borrow_and_update();
             notes.mark_unchanged();
             let is_wished = wished > *note_requests.granted.borrow();
-            let own = self.ask(State::to_note).await;
+            let mut own = self.ask(State::to_note).await;
+            if let Some(own) = &mut own {
+                own.homes = moves.borrow_and_update().proposed.clone();
+            }
             if let Some(own) = own.filter(|it| is_wished || *it != noted) {
-                *lock(&note_requests.sent) = wished;
+                *lock(&note_requests.sent) = (wished, own.homes.clone());
                 return own.encode();
             }
             tokio::select! {
                 biased;
                 _ = wishes.changed() => {}
                 _ = notes.changed() => {}
+                Ok(()) = moves.changed() => {}
             }
         }
     }
@@ -81,7 +88,7 @@ impl StationRunner {
             (None, Some(pair)) if is_waiting => Err(Answer::Elsewhere(format!(
                 "{file}: this copy is the standby. Send it to the active one, which this one \
                  reaches at {}, or number it and send it to either",
-                pair.other.address
+                pair.address()
             ))),
             _ => Err(Answer::Unsaved(format!(
                 "{file}: this copy doesn't know yet that it runs the area. Send it again, or number it"
@@ -114,7 +121,7 @@ impl StationRunner {
             .filter(|_| !Bug::AnsweredOnOneDisk.is_planted())
         {
             let copied = timeout_at(deadline, pair.await_copy(&self.kept, id)).await;
-            copied.map_err(|_| format!("the copy at {} has yet to sync it", pair.other.address))?;
+            copied.map_err(|_| format!("the copy at {} has yet to sync it", pair.address()))?;
         }
         if !is_noted(&id.name.file) || Bug::AnsweredBeforeNote.is_planted() {
             return Ok(());
@@ -133,11 +140,11 @@ impl StationRunner {
     async fn relay(self: &Arc<Self>, pair: &Pair, id: &Id) -> Answer {
         let ask = async {
             self.share(pair).await?;
-            pair.other.call(Request::Judge(id.clone())).await
+            pair.call(Request::Judge(id.clone())).await
         };
         let answer = timeout(RELAYING, ask).await.ok().and_then(Result::ok);
         answer.unwrap_or_else(|| {
-            let address = &pair.other.address;
+            let address = pair.address();
             pending(format!("the copy at {address} has yet to accept it"))
         })
     }
@@ -173,7 +180,7 @@ impl Pair {
                 false => vec![id.clone()],
             };
             let ids = ids.into_iter().filter(|it| own.is_accepted(it));
-            if let Ok(true) = self.other.call(Request::Has(ids.collect())).await {
+            if let Ok(true) = self.call(Request::Has(ids.collect())).await {
                 return;
             }
             _ = timeout(TICK / 2, heard.changed()).await;

@@ -38,10 +38,7 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
             .call(Request::Look)
             .await
             .context("this machine's copy")?;
-        let other = Remote {
-            link: own.link.clone(),
-            address: ours.peer,
-        };
+        let other = own.at(&ours.peer.context("it has no standby yet")?);
         let theirs = other.ask().await;
         let theirs = theirs.with_context(|| format!("the copy at {}", other.address))?;
         let view = client.view(area).await?;
@@ -157,8 +154,8 @@ impl StationRunner {
 
 impl Pair {
     async fn give_way(&self, token: u64) -> Result<()> {
-        let other = self.other.ask().await?;
+        let other = self.ask().await?;
         ensure!(other.is_candidate && other.trouble.is_none() && !self.lacks_update());
-        self.other.call(Request::GiveWay(vec![token], None)).await
+        self.call(Request::GiveWay(vec![token], None)).await
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use station::inputs::Switch;
 use station::record::Entry;
+use station::state::Homes;
 use summary::Digest;
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +42,19 @@ pub enum Request {
     Describe(std::collections::BTreeSet<Digest>),
     /// Answered with that part of a file.
     Read(Item, std::ops::Range<u64>),
+    /// As [`Request::Has`], of a copy that is not yet named.
+    Holds(Vec<Id>),
+    /// Answered once they are synced.
+    Readings(agent::MeterHistory),
+    /// From a copy that would leave. Answered with what it must ask of the other named copy.
+    Relieve(super::leaving::Legacy),
+}
+
+/// Goes with each request. In a pool, more than two machines may have a copy for a while.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Origin {
+    pub machine: Option<String>,
+    pub homes: Option<Homes>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -64,7 +78,7 @@ pub type Freshness = (u64, u64, (Timestamp, u64), [Option<Timestamp>; 2]);
 pub struct CopyStatus {
     pub role: Role,
     /// Where it reaches the other copy.
-    pub peer: String,
+    pub peer: Option<String>,
     /// Whether it is asking for the area, and the registry answers it.
     pub is_candidate: bool,
     pub freshness: Freshness,
@@ -163,21 +177,37 @@ pub struct Remote {
 }
 
 impl Remote {
+    /// Another copy, by the same link.
+    pub(super) fn at(&self, address: &str) -> Self {
+        Self {
+            link: self.link.clone(),
+            address: address.into(),
+        }
+    }
+
     pub(super) async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        self.call_from(Origin::default(), request).await
+    }
+
+    pub(super) async fn call_from<T: DeserializeOwned>(
+        &self,
+        origin: Origin,
+        request: Request,
+    ) -> Result<T> {
         let (lane, room) = match &request {
             Request::Ask | Request::Look | Request::GiveWay(..) | Request::Update(_) => (RECORD, 0),
             Request::OutputsLock(it) => {
                 (RECORD, it.documents.iter().map(|it| it.bytes.len()).sum())
             }
             Request::Has(_) | Request::Judge(_) => ("answers", 0),
+            Request::Holds(_) | Request::Readings(_) | Request::Relieve(_) => ("moves", 0),
             Request::Compare(_) | Request::Describe(_) | Request::Read(..) => {
                 (FileBatch::Archive.name(), 0)
             }
             Request::Offer(batch, _) => (batch.name(), 0),
             Request::Piece(item, _, bytes) => (item.batch.name(), bytes.len()),
         };
-        let bytes = postcard::to_extend(&request, Vec::with_capacity(room + 256))?;
-        drop(request);
+        let bytes = postcard::to_extend(&(origin, request), Vec::with_capacity(room + 256))?;
         let reply = match self.link.call(&self.address, lane, bytes.into()).await {
             Err(Error::Unknown(cause)) => return Err(anyhow!(cause)),
             reply => reply?,

@@ -8,30 +8,39 @@ mod archives;
 mod confirm;
 mod first;
 mod handover;
+mod joining;
 mod last_summary;
+mod leaving;
 mod messages;
 #[cfg(test)]
 mod model;
 mod names;
+mod place;
 mod proof_files;
 mod receiver;
 mod sender;
 mod sharing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use anyhow::{Context, Result};
+use jiff::Timestamp;
+use serde::de::DeserializeOwned;
 use station::record::{Entry, Record};
+use station::state::Homes;
 use summary::Digest;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 pub use confirm::NoteRequests;
 pub use handover::hand_over;
-use messages::{Freshness, Request};
+use messages::{CopyStatus, Freshness, Origin, Request};
 pub use messages::{Remote, Role};
+pub use place::{Place, Whereabouts};
+pub use sender::LACKS;
 
 use super::lock;
 
@@ -46,7 +55,9 @@ const HEAD_START: Duration = Duration::from_secs(11);
 const MOST_UNSENT: usize = 1000;
 
 pub struct Pair {
+    /// In a pool, its address counts only until the area has homes.
     other: Remote,
+    pub place: Option<Place>,
     pub role: watch::Sender<Role>,
     /// When the registry last answered this copy's wish to run the area.
     answered_at: Mutex<Option<Instant>>,
@@ -70,6 +81,11 @@ pub struct Pair {
     names: tokio::sync::Mutex<()>,
     /// By what it lacks: since when the standby has, and why.
     lags: Mutex<BTreeMap<&'static str, (Instant, String)>>,
+    /// What has reached the present standby at least once.
+    shipped: Mutex<BTreeSet<&'static str>>,
+    /// How many updates this process has tried to send, and has been sent.
+    updates_sent: AtomicU64,
+    updates_taken: AtomicU64,
     is_other_cut_off: AtomicBool,
     /// What the other copy last said of its documents.
     heard: watch::Sender<Option<messages::Stock>>,
@@ -87,9 +103,10 @@ pub struct Pair {
 }
 
 impl Pair {
-    pub fn new(other: Remote, record: &Record) -> Self {
+    pub fn new(other: Remote, place: Option<Place>, record: &Record) -> Self {
         Self {
             other,
+            place,
             role: watch::Sender::new(Role::Unknown),
             answered_at: Mutex::default(),
             defers_until: Instant::now().into(),
@@ -103,6 +120,9 @@ impl Pair {
             collected: Default::default(),
             names: Default::default(),
             lags: Mutex::default(),
+            shipped: Mutex::default(),
+            updates_sent: 0.into(),
+            updates_taken: 0.into(),
             is_other_cut_off: false.into(),
             heard: watch::Sender::default(),
             replied: watch::Sender::default(),
@@ -112,6 +132,78 @@ impl Pair {
             mirror: Mutex::default(),
             stock: Mutex::default(),
         }
+    }
+
+    fn first_partner(&self) -> Option<&str> {
+        Some(&*self.other.address).filter(|it| !it.is_empty())
+    }
+
+    /// Where its other copy is.
+    pub fn partner(&self) -> Option<String> {
+        match &self.place {
+            Some(place) => place.partner(self.first_partner()),
+            None => Some(self.other.address.clone()),
+        }
+    }
+
+    /// The same, for a message.
+    fn address(&self) -> String {
+        (self.partner()).unwrap_or_else(|| "a second machine".into())
+    }
+
+    /// Returns once that is no longer its partner.
+    async fn parted_from(&self, partner: &Option<String>) {
+        let Some(place) = &self.place else {
+            return std::future::pending().await;
+        };
+        let mut changes = place.whereabouts.subscribe();
+        while self.partner() == *partner {
+            _ = changes.changed().await;
+        }
+    }
+
+    fn is_named(&self) -> bool {
+        self.place.iter().all(Place::is_named)
+    }
+
+    /// A copy outside any pool calls only its partner.
+    fn is_partner(&self, origin: &Origin) -> bool {
+        self.place.is_none() || origin.machine.is_none() || origin.machine == self.partner()
+    }
+
+    /// Whether its word counts for a 200. A caller that has been displaced unawares must get none: this copy
+    /// may have been active since, and have named a machine that lacks the document.
+    fn is_standby_of(&self, origin: &Origin) -> bool {
+        let (Some(place), Some(caller)) = (&self.place, &origin.machine) else {
+            return self.is_named();
+        };
+        let is_named =
+            |it: Homes| it.active == *caller && it.standby.as_ref() == Some(&place.machine);
+        // One that has just started may not have heard of its own last note.
+        self.check_waiting().is_ok() && place.now().homes.is_some_and(is_named)
+    }
+
+    async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
+        let partner = self.partner().context("the pool has yet to choose one")?;
+        self.call_at(&partner, request).await
+    }
+
+    async fn call_at<T: DeserializeOwned>(&self, address: &str, request: Request) -> Result<T> {
+        let origin = Origin {
+            machine: self.place.as_ref().map(|it| it.machine.clone()),
+            homes: self.place.as_ref().and_then(|it| it.now().homes),
+        };
+        self.other.at(address).call_from(origin, request).await
+    }
+
+    async fn ask(&self) -> Result<CopyStatus> {
+        self.call(Request::Ask).await
+    }
+
+    pub fn take_over(&self, incarnation: u64, token: u64, now: Timestamp) {
+        (self.place.as_ref()).inspect(|it| it.take_over(self.first_partner(), now));
+        self.role.send_replace(Role::Active { incarnation, token });
+        lock(&self.keeps).take();
     }
 
     /// Takes the `entries` that have led to `record`. It waits for nothing.
@@ -150,13 +242,19 @@ impl Pair {
             *lock(&self.defers_until) = now + HEAD_START;
         }
         self.role.send_replace(Role::Waiting { behind: previous });
+        if let Some(place) = &self.place {
+            place.stand_by();
+            if !place.may_claim() {
+                return Err("other machines have this area");
+            }
+        }
         if !has_inputs {
             return Err("its folder has no area.toml");
         }
         if let Some((_, given)) = lock(&self.given).take_if(|it| it.0.elapsed() < RECENT) {
             return Ok(given);
         }
-        let other = timeout(ANSWER, self.other.ask()).await;
+        let other = timeout(ANSWER, self.ask()).await;
         let is_early = now < *lock(&self.defers_until);
         let was_last = {
             let record = &self.outbox.borrow().0;
@@ -180,11 +278,7 @@ impl Pair {
         };
         if gives_way {
             if other.is_candidate && !tokens.is_empty() {
-                _ = timeout(
-                    ANSWER,
-                    self.other.call::<()>(Request::GiveWay(tokens, None)),
-                )
-                .await;
+                _ = timeout(ANSWER, self.call::<()>(Request::GiveWay(tokens, None))).await;
             }
             return Err("the other copy has the newer state");
         }

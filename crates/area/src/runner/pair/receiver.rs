@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -12,7 +13,7 @@ use station::record::Entry;
 use station::state::Event;
 use station::status::{FALLBACK, STANDBY};
 
-use super::messages::{CopyStatus, Receipt, Request, Role, Update};
+use super::messages::{CopyStatus, Origin, Receipt, Request, Role, Update};
 use super::sender::ALARM_AFTER;
 use super::{Pair, RECENT};
 use crate::runner::{StationRunner, lock};
@@ -43,9 +44,15 @@ impl Pair {
 impl StationRunner {
     /// Answers a request of the other copy's, or of [`super::hand_over`]'s.
     pub async fn answer(self: &Arc<Self>, request: Bytes) -> Bytes {
-        let (Some(pair), Ok(request)) = (self.pair.clone(), postcard::from_bytes(&request)) else {
+        let request = postcard::from_bytes::<(Origin, Request)>(&request);
+        let (Some(pair), Ok((origin, request))) = (self.pair.clone(), request) else {
             return encode::<()>(Err(anyhow!("it can't read this version's requests")));
         };
+        if self.has_left() {
+            return encode::<()>(Err(anyhow!("it is being removed")));
+        }
+        self.pool_place()
+            .inspect(|it| it.hear(origin.homes.clone()));
         match request {
             Request::Ask => encode(Ok(self.copy_status(&pair))),
             Request::Look => {
@@ -58,10 +65,20 @@ impl StationRunner {
                 pair.was_given_way.notify_one();
             })),
             Request::Update(update) => {
+                pair.updates_taken.fetch_add(1, SeqCst);
                 encode(self.blocking(move |it| it.take_update(&pair, update)).await)
             }
-            Request::OutputsLock(offer) => encode(self.take_share(&pair, offer).await),
-            Request::Has(ids) => encode(Ok(self.has_synced(&pair, &ids))),
+            Request::OutputsLock(offer) => encode(self.take_share(&pair, &origin, offer).await),
+            Request::Has(ids) => encode(Ok(
+                pair.is_standby_of(&origin) && self.has_synced(&pair, &ids)
+            )),
+            Request::Holds(ids) => encode(Ok(self.has_synced(&pair, &ids))),
+            Request::Readings(history) => {
+                self.meter_log.merge(history);
+                let saved = self.on_disk(|it| it.meter_log.save()).await;
+                encode(saved.map_err(anyhow::Error::msg))
+            }
+            Request::Relieve(legacy) => encode(self.relieve(&origin, legacy).await),
             Request::Judge(id) => encode(self.answer_relayed(&pair, &id).await),
             Request::Compare(all) => encode(
                 self.blocking(move |it| it.take_catalogue(&pair, &all))
@@ -115,8 +132,9 @@ impl StationRunner {
         let proved = pair.outbox.borrow().0.proved.as_ref().map(|it| it.digest);
         CopyStatus {
             role,
-            peer: pair.other.address.clone(),
+            peer: pair.partner(),
             is_candidate: self.has_inputs()
+                && pair.is_named()
                 && pair.check_waiting().is_ok()
                 && pair.has_answer_within(RECENT),
             freshness: pair.freshness(),

@@ -12,8 +12,8 @@ use station::state::{Event, TICK};
 use station::status::STANDBY;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Pair;
 use super::messages::{FileBatch, Item, RECORD, Receipt, Request, Role, Update};
+use super::{Pair, Place};
 use crate::runner::{StationRunner, lock};
 
 /// An update goes at least this often, which finds a standby that has restarted.
@@ -25,16 +25,16 @@ pub const PIECE_BYTES: u64 = 1 << 20;
 /// Longer than a standby takes to restart.
 pub const ALARM_AFTER: Duration = Duration::from_secs(15);
 
+pub const LACKS: &str = "lacks its newest";
+
 impl Pair {
     /// Why the standby has lacked something for at least that long.
     pub fn lag(&self, least: Duration) -> Option<String> {
         let lags = lock(&self.lags);
         let lasting = lags.iter().filter(|it| it.1.0.elapsed() >= least);
         let (what, (_, cause)) = lasting.min_by_key(|it| *it.0 != RECORD)?;
-        let address = &self.other.address;
-        Some(format!(
-            "the copy at {address} lacks its newest {what}: {cause}"
-        ))
+        let address = self.address();
+        Some(format!("the copy at {address} {LACKS} {what}: {cause}"))
     }
 
     /// Whether an update has failed, or is slow.
@@ -42,9 +42,16 @@ impl Pair {
         (lock(&self.lags).get(RECORD)).is_some_and(|it| it.0.elapsed() > TICK)
     }
 
+    /// Whether this copy keeps its named standby's record up to date.
+    pub fn is_in_step(&self) -> bool {
+        let is_filling = |it: &Place| it.now().joining.is_some_and(|it| it.1);
+        let has_shipped = lock(&self.shipped).contains(RECORD);
+        has_shipped && !self.lacks_update() && !self.place.iter().any(is_filling)
+    }
+
     /// Why the two have been out of step for some time.
     fn trouble(&self, own: &Holdings) -> Option<String> {
-        let address = &self.other.address;
+        let address = self.address();
         let awaited = self.awaited(own);
         let mut ahead = lock(&self.ahead);
         ahead.take_if(|it| own.knows(&it.1) || awaited.is_none());
@@ -67,7 +74,7 @@ impl Pair {
 
     fn remark_on_first_files(&self) -> Option<String> {
         let theirs = (self.heard.borrow().as_ref()).and_then(|it| it.replaced.clone());
-        let theirs = theirs.map(|it| (it, format!("the copy at {}", self.other.address)));
+        let theirs = theirs.map(|it| (it, format!("the copy at {}", self.address())));
         let own = lock(&self.replaced).clone();
         let (file, copy) = own.map(|it| (it, "this copy".into())).or(theirs)?;
         Some(format!(
@@ -90,7 +97,7 @@ impl Pair {
             is_whole,
             entries,
         };
-        let receipt: Receipt = self.other.call(Request::Update(update)).await?;
+        let receipt: Receipt = self.call(Request::Update(update)).await?;
         self.is_other_cut_off.store(!receipt.is_in_touch, Relaxed);
         Ok(receipt)
     }
@@ -106,6 +113,7 @@ impl Pair {
         match send.await {
             Ok(done) => {
                 lock(&self.lags).remove(what);
+                lock(&self.shipped).insert(what);
                 return Some(done);
             }
             Err(cause) => lock(&self.lags).insert(what, (since, format!("{cause:#}"))),
@@ -124,12 +132,19 @@ impl StationRunner {
             biased;
             never = self.keep_following(pair) => never,
             never = self.ship_in_each_role(pair) => never,
+            never = self.leave_when_unnamed(pair) => never,
+            never = self.keep_homes_saved() => never,
         }
     }
 
     async fn ship_in_each_role(self: &Arc<Self>, pair: &Pair) -> Infallible {
-        let mut roles = pair.role.subscribe();
+        let (mut roles, mut partner) = (pair.role.subscribe(), pair.partner());
         loop {
+            if std::mem::replace(&mut partner, pair.partner()) != partner {
+                pair.heard.send_replace(None);
+                pair.is_other_cut_off.store(false, Relaxed);
+            }
+            lock(&pair.shipped).clear();
             lock(&pair.lags).clear();
             lock(&pair.ahead).take();
             let role = *roles.borrow_and_update();
@@ -151,6 +166,7 @@ impl StationRunner {
                 tokio::select! {
                     biased;
                     _ = roles.wait_for(|it| matches!(it, Role::Active { .. })) => {}
+                    () = pair.parted_from(&partner) => {}
                     never = watch => return never,
                     never = self.keep_sharing(pair) => return never,
                 }
@@ -169,6 +185,7 @@ impl StationRunner {
             tokio::select! {
                 biased;
                 _ = roles.changed() => {}
+                () = pair.parted_from(&partner) => {}
                 never = self.ship_record(pair, incarnation) => return never,
                 never = self.ship_files(pair, FileBatch::Proofs) => return never,
                 never = self.ship_files(pair, FileBatch::Archive) => return never,
@@ -181,11 +198,11 @@ impl StationRunner {
     /// The documents go first, since a record may refer to them.
     async fn ship_record(self: &Arc<Self>, pair: &Pair, incarnation: u64) -> Infallible {
         let (mut notes, mut holdings) = (pair.outbox.subscribe(), self.kept.watch());
-        let (mut is_whole, mut count, mut shared_at) = (true, 0, Instant::now());
+        let (mut is_whole, mut shared_at) = (true, Instant::now());
         loop {
             notes.mark_unchanged();
             let has_news = pair.has_news(&holdings.borrow_and_update().clone());
-            count += 1;
+            let count = pair.updates_sent.fetch_add(1, Relaxed) + 1;
             let update = async {
                 if is_whole || has_news || shared_at.elapsed() >= SHARE_EVERY {
                     shared_at = Instant::now();
@@ -232,6 +249,7 @@ impl StationRunner {
 
     /// Returns once neither copy lacks anything.
     async fn supply(self: &Arc<Self>, pair: &Pair, batch: FileBatch) -> Result<()> {
+        let other = pair.partner().context("the pool has yet to choose one")?;
         let _names = match batch {
             FileBatch::Proofs => None,
             FileBatch::Archive => Some(pair.names.lock().await),
@@ -239,10 +257,10 @@ impl StationRunner {
         loop {
             let owed = match batch {
                 FileBatch::Proofs => Vec::new(),
-                FileBatch::Archive => self.compare_archives(pair).await?,
+                FileBatch::Archive => self.compare_archives(pair, &other).await?,
             };
             let items = self.blocking(move |station| station.list(batch)).await?;
-            let lacking: Vec<Item> = pair.other.call(Request::Offer(batch, items)).await?;
+            let lacking: Vec<Item> = pair.call(Request::Offer(batch, items)).await?;
             if lacking.is_empty() && owed.is_empty() {
                 return Ok(());
             }
@@ -251,11 +269,11 @@ impl StationRunner {
                     let (own, span) = (item.clone(), offset..item.length.min(offset + PIECE_BYTES));
                     let bytes = self.blocking(move |it| it.read_piece(&own, span)).await?;
                     let piece = Request::Piece(item.clone(), offset, bytes.into());
-                    pair.other.call::<()>(piece).await?;
+                    pair.call::<()>(piece).await?;
                 }
             }
             for proof in owed {
-                self.collect(pair, proof).await?;
+                self.collect(pair, &other, proof).await?;
                 pair.collected.notify_one();
             }
         }

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use agent::Site;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use documents::{Document, Holdings, Id, Inventory};
 use station::inputs::{METER, TIE_SWITCHES};
 use station::state::{Event, NoteCitations, TICK};
 use tokio::time::{sleep, timeout};
 
-use super::messages::{Offer, Reply, Request, Role, Stock};
+use super::messages::{Offer, Origin, Reply, Request, Role, Stock};
 use super::sender::UPDATE_EVERY;
 use super::{Pair, first};
 use crate::runner::{StationRunner, lock};
@@ -115,7 +115,7 @@ impl StationRunner {
     }
 
     pub(super) async fn share(self: &Arc<Self>, pair: &Pair) -> Result<()> {
-        let mut wanted = Vec::new();
+        let (mut wanted, partner) = (Vec::new(), pair.partner());
         for _ in 0..MOST_CALLS {
             let own = self.kept.holdings();
             let stock = pair.stock_of(&own, &pair.their_inventory());
@@ -129,7 +129,8 @@ impl StationRunner {
                 stock: stock.clone(),
                 clock: self.now().files,
             };
-            let reply: Reply = pair.other.call(Request::OutputsLock(offer)).await?;
+            let reply: Reply = pair.call(Request::OutputsLock(offer)).await?;
+            ensure!(pair.partner() == partner, "it has another standby now");
             wanted = reply.wanted;
             let is_told = own.spent_in(&reply.stock.inventory) == stock.spent
                 && first::strangers(&own, &reply.stock.inventory) == stock.strangers;
@@ -142,7 +143,12 @@ impl StationRunner {
         Ok(())
     }
 
-    pub(super) async fn take_share(self: &Arc<Self>, pair: &Pair, offer: Offer) -> Result<Reply> {
+    pub(super) async fn take_share(
+        self: &Arc<Self>,
+        pair: &Pair,
+        origin: &Origin,
+        offer: Offer,
+    ) -> Result<Reply> {
         let (theirs, now) = (pair.weigh(offer.stock), self.now().files);
         let mut documents = offer.documents;
         for document in &mut documents {
@@ -151,8 +157,10 @@ impl StationRunner {
             let arrived = now.checked_sub(age.unwrap_or_default());
             document.arrived = arrived.unwrap_or(now).max(SystemTime::UNIX_EPOCH);
         }
-        let note = self.take_stock(pair, &theirs, documents).await;
-        pair.heard.send_replace(Some(theirs.clone()));
+        let note = (self.take_stock(pair, &theirs, documents, pair.is_partner(origin))).await;
+        if pair.is_partner(origin) {
+            pair.heard.send_replace(Some(theirs.clone()));
+        }
         let note = note?;
         let own = self.kept.holdings();
         let is_wanted = |it: &&Id| !own.knows(it) && is_welcome(it, &own, &theirs, &note);
@@ -170,7 +178,9 @@ impl StationRunner {
             let theirs = replied.borrow_and_update().clone();
             if let Some(theirs) = theirs {
                 // A failure raises a fault, and the next reply is another try.
-                _ = self.take_stock(pair, &pair.weigh(theirs), Vec::new()).await;
+                _ = self
+                    .take_stock(pair, &pair.weigh(theirs), Vec::new(), true)
+                    .await;
             }
             _ = replied.changed().await;
         }
@@ -202,6 +212,7 @@ impl StationRunner {
         pair: &Pair,
         stock: &Stock,
         documents: Vec<Document>,
+        is_partner: bool,
     ) -> Result<NoteCitations> {
         let note = self
             .note_citations(stock.inventory.held.keys().cloned())
@@ -227,7 +238,7 @@ impl StationRunner {
         if own != before {
             self.blocking(StationRunner::judge).await;
         }
-        if has_ties {
+        if has_ties && is_partner {
             self.post.send(Event::NoOtherSwitches);
         }
         Ok(note)

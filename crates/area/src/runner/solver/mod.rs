@@ -79,6 +79,8 @@ pub struct Solver {
     began: Mutex<[Option<Instant>; 2]>,
     /// What a period took in the last long run.
     per_period: Mutex<Option<Duration>>,
+    /// The processor time of a whole day, by the last run that proved most of one.
+    pub cost: Mutex<Option<Duration>>,
 }
 
 impl Solver {
@@ -109,6 +111,7 @@ impl Solver {
             notebook: Notebook::new(&config.state).into(),
             began: Mutex::default(),
             per_period: Mutex::default(),
+            cost: Mutex::default(),
         }
     }
 
@@ -259,6 +262,10 @@ impl Solver {
         }
         let run = Run::resuming(&case.day, spool.clone(), pace, &mut warm)?;
         let full = run.begin_full(&self.settings, &mut warm);
+        let (share, began) = (
+            full.open_periods() as f64 / case.day.periods as f64,
+            crate::os::processor_time(),
+        );
         let is_long = full.open_periods() > SHORT_RUN;
         pace.open(full.open_periods());
         coarse.take_if(|_| !is_long);
@@ -283,6 +290,9 @@ impl Solver {
         });
         if is_long && full.is_ok() {
             *lock(&self.per_period) = Some(lock(&pace.effort).per_period());
+        }
+        if share > 0.5 && full.is_ok() {
+            *lock(&self.cost) = Some((crate::os::processor_time() - began).div_f64(share));
         }
         Ok(full?)
     }

@@ -67,7 +67,10 @@ impl RequestServer {
 
     /// Whatever isn't a gateway's request is the other copy's.
     pub async fn answer(&self, request: Bytes) -> Bytes {
-        let Some(json) = request.strip_prefix(MARK) else {
+        let Some(json) = request
+            .strip_prefix(MARK)
+            .filter(|_| !self.station.has_left())
+        else {
             return self.station.answer(request).await;
         };
         let reply = match serde_json::from_slice(json) {

@@ -222,7 +222,7 @@ fn a_tolerance_that_summarize_refuses_is_refused() {
     let mut config = Rig::new().station.config.clone();
     for tolerance in [0.0, -1.0, f64::NAN, f64::INFINITY] {
         config.tolerance = Some(tolerance);
-        let cause = crate::run(config.clone()).unwrap_err().to_string();
+        let cause = crate::run(config.clone(), None).unwrap_err().to_string();
         assert!(cause.starts_with("tolerance"), "{cause}");
     }
 }

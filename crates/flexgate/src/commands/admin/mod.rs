@@ -1,5 +1,6 @@
 //! `flexgate admin`.
 
+mod bundles;
 mod certificates;
 mod enrolment;
 mod gates;
@@ -22,6 +23,8 @@ enum Command {
     #[command(flatten)]
     Enrolment(enrolment::Command),
     #[command(flatten)]
+    Bundles(bundles::Command),
+    #[command(flatten)]
     Gates(gates::Command),
 }
 
@@ -40,6 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Command::Certificates(command) => command.run(),
         Command::Replicas(command) => command.run(),
         Command::Enrolment(command) => command.run(),
+        Command::Bundles(command) => command.run(),
         Command::Gates(command) => command.run(),
     }
 }

@@ -47,6 +47,7 @@ pub fn decode(bytes: &[u8]) -> Option<Note> {
         cited: Vec::from_iter(tags.into_iter().map(|(file, it)| first(file, it.1))),
         points,
         carriers,
+        homes: None,
     })
 }
 

@@ -4,6 +4,7 @@
 //! `journal/standby.md`, and none of the code: the simulation runs that.
 
 mod inputs;
+mod moves;
 
 use stateright::{Checker, Model, Property};
 

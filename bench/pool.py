@@ -1,0 +1,218 @@
+#!/usr/bin/env python3
+"""Times a pool's storms with a slow machine and a dead one, a takeover and a rolling restart.
+
+Each machine gets `--cores` of its own, and the exchange and the control system get the rest.
+It needs the Python packages of `tests/bugs`.
+"""
+
+import importlib
+import os
+import statistics
+import subprocess
+import sys
+import threading
+import time
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+from drills import ROOT, Flexgate, arguments
+
+COARSE, FULL, UNCERTIFIED = 1, 2, 4
+# The version of an area that can make no summary.
+NONE = 0
+REST_S = 20
+# Stops a machine for that share of every 20 ms, as a host that takes its cores would.
+THIEF = """
+import os, signal, sys, time
+machine, share = int(sys.argv[1]), float(sys.argv[2])
+signal.signal(signal.SIGTERM, lambda *_: (os.killpg(machine, signal.SIGCONT), sys.exit()))
+while True:
+    os.killpg(machine, signal.SIGSTOP)
+    time.sleep(0.02 * share)
+    os.killpg(machine, signal.SIGCONT)
+    time.sleep(0.02 * (1 - share))
+"""
+
+
+class Bench:
+    def __init__(self, machines: int, areas: int, buses: str, cores: int) -> None:
+        sys.path.append(str(ROOT / "tests/bugs"))
+        harness = importlib.import_module("harness.pool")
+        harness.Pool.STEP_S = harness.Pool.COMMAND_S = 600
+        free = sorted(os.sched_getaffinity(0))
+        own = {f"m{n + 1}": free[n * cores : (n + 1) * cores] for n in range(machines)}
+        os.sched_setaffinity(0, free[machines * cores :] or free)
+        pinned = {name: ",".join(map(str, it or free)) for name, it in own.items()}
+        self.pool: Any = harness.Pool(machines, areas, buses, pinned)
+        self.storms = count(1)
+        began = time.monotonic()
+        self.pool.start(*self.pool.machines)
+        self.settle()
+        print(f"from folders to summaries and standbys: {time.monotonic() - began:.0f} s")
+        self.follower: Any = harness.Follower(self.pool)
+        self.gate()
+
+    def settle(self) -> None:
+        def is_settled() -> bool:
+            time.sleep(0.3)
+            areas = self.pool.state_of()["areas"].values()
+            ready = sum(it["state"] == "running" and it["has_standby"] for it in areas)
+            return bool(ready == len(self.pool.areas))
+
+        self.pool.expect("standbys", is_settled)
+        self.await_summaries({})
+
+    def versions(self) -> dict[str, int]:
+        """Of each area that has a full summary, or that can make none."""
+        return {
+            it.area: it.basis.summary.version or NONE
+            for it in self.pool.overview().areas
+            if it.basis.summary.quality == FULL or it.basis.reason == UNCERTIFIED
+        }
+
+    def await_summaries(self, before: dict[str, int]) -> dict[str, float]:
+        """When each area had one above those."""
+        saved: dict[str, float] = {}
+
+        def look() -> bool:
+            for area, version in self.versions().items():
+                if version > before.get(area, -1) or version == NONE:
+                    saved.setdefault(area, time.monotonic())
+            return len(saved) == len(self.pool.areas)
+
+        self.pool.expect("summaries", look)
+        return saved
+
+    def weather(self) -> bytes:
+        """Scales every figure of every forecast, so that no period's proof can be kept."""
+        factor, files = 1 - 0.004 * next(self.storms), {}
+        for area in self.pool.areas:
+            head, *rows = self.pool.dated(self.pool.fleet / "areas" / area / "profiles.csv").split()
+            cells = (row.split(",") for row in rows)
+            scaled = (
+                ",".join([it[0], *(f"{factor * float(x):.4f}" for x in it[1:])]) for it in cells
+            )
+            files[area] = {"profiles.csv": "\n".join([head, *scaled])}
+        return bytes(self.pool.pack(files))
+
+    def rest(self) -> None:
+        """Until the machines have ended what follows a storm or a gate."""
+
+        def ticks() -> list[int]:
+            return [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
+
+        def busy() -> float:
+            before = ticks()
+            time.sleep(1)
+            spent = [now - then for now, then in zip(ticks(), before, strict=True)]
+            return 1 - (spent[3] + spent[4]) / sum(spent)
+
+        for _ in range(REST_S):
+            if busy() < 0.15:
+                return
+
+    def storm(self, name: str) -> float:
+        tar, areas = self.weather(), self.pool.state_of()["areas"]
+        self.rest()
+        before, began = self.versions(), time.monotonic()
+        sending = threading.Thread(target=self.pool.post, args=[tar])
+        sending.start()
+        ends: dict[str, float] = {}
+        for area, at in self.await_summaries(before).items():
+            machine = areas[area]["active"]
+            ends[machine] = max(ends.get(machine, 0), at - began)
+        sending.join()
+        slowest, median = max(ends.values()), statistics.median(ends.values())
+        print(
+            f"{name}: slowest {slowest:.1f} s, median {median:.1f} s, ratio {slowest / median:.2f}"
+        )
+        return slowest
+
+    def balance(self) -> None:
+        self.rest()
+        began, moved = time.monotonic(), self.pool.pool(self.pool.any_machine(), "balance").stdout
+        print(f"  {moved.strip()}, in {time.monotonic() - began:.0f} s")
+        self.settle()
+
+    def gate(self) -> int:
+        """Returns how many areas had no summary."""
+        lacking = sum(not it.basis.HasField("summary") for it in self.pool.overview().areas)
+        cycle = self.pool.gate()
+        self.pool.expect(
+            "results", lambda: all(cycle in self.pool.results(it) for it in self.pool.areas)
+        )
+        return lacking
+
+    def slow_machine(self) -> None:
+        machine = self.pool.running[self.pool.machines[-1]].pid
+        with subprocess.Popen([sys.executable, "-c", THIEF, str(machine), "0.4"]) as thief:
+            try:
+                self.storm("one at 60%, placed as before")
+                self.balance()
+                self.storm("one at 60%, balanced")
+            finally:
+                thief.terminate()
+        self.balance()
+
+    def loss(self) -> None:
+        whole, dead = self.storm("all machines"), self.pool.machines[-1]
+        areas = [name for name, it in self.pool.state_of()["areas"].items() if it["active"] == dead]
+        tar, before = self.weather(), self.versions()
+        self.rest()
+        self.pool.post(tar)
+        self.pool.stop(dead)
+        died = time.monotonic()
+        time.sleep(12)
+        at_gate = self.pool.overview().areas
+        lacking = sum(not it.basis.HasField("summary") for it in at_gate)
+        coarse = sum(it.basis.summary.quality == COARSE for it in at_gate)
+        self.await_summaries(before)
+        moved = [self.follower.moved_at.get(it, 0) - died for it in areas]
+        late = sum(it < 0 for it in moved)
+        print(
+            f"a loss in a storm: outputs after {max(moved):.1f} s, none for {late} of {len(areas)}"
+        )
+        print(f"  12 s after it, {lacking} had no summary, and {coarse} a coarse one")
+        print(f"  against all machines: {self.storm('one dead') / whole:.2f}")
+        self.pool.start(dead)
+        self.settle()
+        self.balance()
+
+    def rolling_restart(self) -> None:
+        self.gate()
+        self.await_summaries({})
+        usual, lacking = len(self.pool.areas) - len(self.with_summaries()), 0
+        self.follower.gaps.clear()
+        began = time.monotonic()
+        for number, machine in enumerate(self.pool.machines):
+            self.pool.pool(machine, "drain")
+            self.pool.stop(machine)
+            if number % 2:
+                lacking += self.gate() - usual
+            self.pool.start(machine)
+            self.settle()
+            self.pool.pool(machine, "resume")
+        gaps = len(self.follower.gaps) + len(self.follower.breaches)
+        print(f"restarts: {time.monotonic() - began:.0f} s, {lacking} on fallback, {gaps} gaps")
+
+    def with_summaries(self) -> list[str]:
+        return [it.area for it in self.pool.overview().areas if it.basis.HasField("summary")]
+
+
+def main() -> None:
+    parser = arguments(__doc__, areas=240, buses="500-3000")
+    parser.add_argument("--machines", type=int, default=8, help="machines in the pool")
+    parser.add_argument("--cores", type=int, default=3, help="cores for each")
+    parser.add_argument("cases", nargs="*", help="of slow_machine, loss and rolling_restart")
+    args = parser.parse_args()
+    os.environ["FLEXGATE"] = str(Flexgate(args.flexgate).program)
+    bench = Bench(args.machines, args.areas, args.buses, args.cores)
+    bench.storm("placed by count")
+    bench.balance()
+    for case in args.cases or ["slow_machine", "loss", "rolling_restart"]:
+        getattr(bench, case)()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,92 @@
+//! The API that every machine serves for all areas, behind one token.
+
+mod events;
+mod inputs;
+mod metrics;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
+
+pub use events::events_of_machine;
+pub use metrics::start_metrics;
+
+use crate::http::{self, Failure};
+use crate::machine::Machine;
+use crate::peers::Lane;
+use crate::{Overview, View, routes};
+
+/// How long an area that is at work gets to answer.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+type Shared = State<Arc<Machine>>;
+
+pub async fn start(machine: &Arc<Machine>, address: SocketAddr, token: &str) -> Result<()> {
+    let listener = TcpListener::bind(address).await;
+    let listener = listener.with_context(|| format!("can't listen on {address}"))?;
+    let routes = Router::new()
+        .route("/status", get(status))
+        .route("/events", get(events::events))
+        .route("/inputs", post(inputs::deliver_all))
+        .route("/areas/{area}/inputs/{*name}", put(inputs::deliver_one))
+        .route("/areas/{area}/{route}", get(read))
+        .with_state(machine.clone());
+    let routes = documents::api::guard(routes, token);
+    tokio::spawn(protocol::web::serve(listener, routes));
+    Ok(())
+}
+
+async fn status(State(machine): Shared) -> Json<Overview> {
+    Json(Overview::of(&machine.view()))
+}
+
+/// Why nothing is known of an area, unless a machine that may have it has yet to be heard.
+fn absence(view: &View, area: &str) -> Option<String> {
+    let is_known = view.machines.keys().all(|it| view.is_up(it));
+    (is_known && view.copies(area).next().is_none()).then(|| format!("the pool has no area {area}"))
+}
+
+/// Only the active copy answers. An older one's outputs must not stand in for it.
+async fn read(
+    State(machine): Shared,
+    Path((area, route)): Path<(String, String)>,
+) -> Result<Response, Failure> {
+    let view = machine.view();
+    if !["status", "schedule", "running", "events"].contains(&&*route) {
+        return Ok(StatusCode::NOT_FOUND.into_response());
+    } else if let Some(cause) = absence(&view, &area) {
+        return Ok((StatusCode::NOT_FOUND, cause + "\n").into_response());
+    }
+    let (active, _) =
+        (view.running(&area)).ok_or_else(|| anyhow!("no machine that is in reach runs {area}"))?;
+    let lane = if route == "events" {
+        Lane::Stream
+    } else {
+        Lane::Calls
+    };
+    let request = http::get(&routes::of_copy(&area, &format!("/{route}")));
+    let response = timeout(PATIENCE, machine.peers.send(active, lane, request)).await;
+    let response = response.with_context(|| format!("its copy on {active} doesn't answer"))??;
+    if route != "events" {
+        return Ok(response);
+    }
+    // Its reader connects again, and so finds the successor.
+    let (mut views, active) = (machine.peers.view.subscribe(), active.to_owned());
+    let moved = async move {
+        _ = views
+            .wait_for(|it| it.running(&area).is_none_or(|it| it.0 != active))
+            .await
+    };
+    let until_moved =
+        |body: axum::body::Body| futures::StreamExt::take_until(body.into_data_stream(), moved);
+    Ok(response.map(|it| axum::body::Body::from_stream(until_moved(it))))
+}

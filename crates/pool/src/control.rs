@@ -1,0 +1,62 @@
+//! How a command reaches the process that runs its machine.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::body::Bytes;
+use axum::extract::Request;
+use tokio::time::timeout;
+
+use crate::{Orders, View, http, routes};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Control {
+    pub(crate) socket: String,
+    folder: String,
+}
+
+impl Control {
+    /// For the folder that `flexgate areas` runs.
+    pub fn of(folder: &Path) -> Result<Self> {
+        let name = folder.display().to_string();
+        let found = folder.metadata().context(name.clone())?;
+        Ok(Self {
+            socket: format!("flexgate-pool-{}-{}", found.dev(), found.ino()),
+            folder: name,
+        })
+    }
+
+    async fn call(&self, request: Request) -> Result<Bytes> {
+        let stream = http::connect(&self.socket).await.ok();
+        let stream = stream.with_context(|| format!("no `flexgate areas` runs {}", self.folder))?;
+        let call = async {
+            let sent = http::send(stream, request).await;
+            http::read(sent.context("run this as the areas' user, or as root")?).await
+        };
+        (timeout(PATIENCE, call).await.ok()).context("`flexgate areas` doesn't answer")?
+    }
+
+    pub async fn view(&self) -> Result<View> {
+        http::decode(&self.call(http::get(routes::VIEW)).await?)
+    }
+
+    /// The same, once each working machine has measured its speed.
+    pub async fn measure(&self) -> Result<View> {
+        http::decode(&self.call(http::post(routes::SPEEDS, ())).await?)
+    }
+
+    /// Returns once this machine has saved them.
+    pub async fn give(&self, orders: &Orders) -> Result<()> {
+        let request = http::post(routes::ORDERS, http::encode(orders));
+        self.call(request).await.map(drop)
+    }
+
+    /// Lets this machine's copy claim the area, though the registry names others.
+    pub async fn recover(&self, area: &str) -> Result<()> {
+        let request = http::post(&routes::of_copy(area, routes::RECOVER), ());
+        self.call(request).await.map(drop)
+    }
+}

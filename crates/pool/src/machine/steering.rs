@@ -1,0 +1,268 @@
+//! Moves this machine's active areas, one step at a time, until they are where they should be.
+//!
+//! A step may fail or be cut short at any point. The next is chosen afresh from what the area then says.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, interval, timeout};
+
+use super::Machine;
+use crate::placement::Layout;
+use crate::{Duty, Order, Standing, View, http, parcel, routes};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Of each kind of step, so that handovers that wait for a gate hold up no new standby. After a
+/// handover, any successor may need a core for a new summary.
+const AT_ONCE: usize = 8;
+const MOST_FAILURES: usize = 3;
+const RETRY: Duration = Duration::from_secs(2);
+/// After a step has worked, the reports need this long to show it.
+const SETTLING: Duration = Duration::from_millis(500);
+/// Longer than an area takes to give a step up.
+const PATIENCE: Duration = Duration::from_mins(3);
+
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    /// The machine gets the area's folder if it lacks it, and becomes its standby.
+    Standby(String),
+    HandOver,
+    EndMove,
+}
+
+/// What it remembers of one active area.
+struct Memory {
+    standby: Option<String>,
+    /// When that was last up to date, or was chosen.
+    in_step_at: Instant,
+    /// The machines that have failed to become its standby.
+    shunned: BTreeSet<String>,
+    /// How often in a row that has happened.
+    failures: usize,
+    step: Option<Step>,
+    due: Instant,
+}
+
+struct Case<'a> {
+    view: &'a View,
+    layout: &'a Layout,
+    area: &'a str,
+    standby: Option<&'a str>,
+    /// Whether that has been out of step for too long.
+    is_overdue: bool,
+    shunned: &'a BTreeSet<String>,
+    failures: usize,
+}
+
+impl Case<'_> {
+    fn next_step(&self) -> Option<Step> {
+        let Self { view, standby, .. } = *self;
+        let (own, orders) = (&*view.own, &view.orders);
+        if let Order::Move {
+            active,
+            standby: wished,
+        } = orders.of_area(self.area)
+        {
+            let next = if active == own {
+                wished.as_ref()
+            } else {
+                Some(active)
+            };
+            return Some(match next {
+                // An order that can't be carried out must not keep the area from a new standby.
+                _ if self.failures >= MOST_FAILURES || self.is_overdue => Step::EndMove,
+                Some(next) if next == own || !view.is_at_work(next) || !view.is_at_work(active) => {
+                    Step::EndMove
+                }
+                Some(next) if standby != Some(next) || self.lacks_folder(next) => {
+                    Step::Standby(next.clone())
+                }
+                Some(_) if active != own => Step::HandOver,
+                _ => Step::EndMove,
+            });
+        }
+        let is_leaving = orders.of_machine(own) != Duty::Work;
+        let is_fit = |machine: &&str| match is_leaving {
+            true => view.is_at_work(machine),
+            false => orders.of_machine(machine) != Duty::Empty,
+        };
+        let kept = standby.filter(|it| is_fit(it) && !self.is_overdue);
+        if let (None, Some(other)) = (kept, self.choose()) {
+            return Some(Step::Standby(other.into()));
+        }
+        match standby.filter(is_fit)? {
+            machine if self.lacks_folder(machine) => Some(Step::Standby(machine.into())),
+            _ => is_leaving.then_some(Step::HandOver),
+        }
+    }
+
+    fn lacks_folder(&self, machine: &str) -> bool {
+        self.view.is_up(machine) && self.view.copy(machine, self.area).is_none()
+    }
+
+    fn choose(&self) -> Option<&str> {
+        let choose = |is_choosy: bool| {
+            let is_allowed =
+                |it: &str| Some(it) != self.standby && !(is_choosy && self.shunned.contains(it));
+            (self.layout).standby_for(self.view, (self.area, &self.view.own), is_allowed)
+        };
+        choose(true).or_else(|| choose(false))
+    }
+}
+
+impl Memory {
+    fn new() -> Self {
+        Self {
+            standby: None,
+            in_step_at: Instant::now(),
+            shunned: BTreeSet::new(),
+            failures: 0,
+            step: None,
+            due: Instant::now(),
+        }
+    }
+
+    fn note(&mut self, standing: &Standing) {
+        let standby = standing.homes.as_ref().and_then(|it| it.standby.clone());
+        if standby != self.standby || standing.is_in_step {
+            (self.standby, self.in_step_at) = (standby, Instant::now());
+        }
+    }
+}
+
+impl Machine {
+    pub(super) async fn keep_steering(&self) -> Infallible {
+        let (mut memories, mut steps) = (BTreeMap::new(), FuturesUnordered::new());
+        let mut ticks = interval(LOOK_EVERY);
+        let take = async |(area, step): (String, Step)| {
+            let outcome = timeout(PATIENCE, self.take_step(&area, &step)).await;
+            (outcome.context("it doesn't answer").flatten(), area, step)
+        };
+        loop {
+            tokio::select! {
+                _ = ticks.tick() => steps.extend(self.plan(&mut memories).into_iter().map(&take)),
+                Some((outcome, area, step)) = steps.next() => {
+                    let memory = memories.get_mut(&area).expect("it stays while its step lasts");
+                    self.end_step(&area, step, outcome, memory);
+                }
+            }
+        }
+    }
+
+    /// The steps to begin now.
+    fn plan(&self, memories: &mut BTreeMap<String, Memory>) -> Vec<(String, Step)> {
+        let (view, copies) = (self.view(), self.report.borrow().copies.clone());
+        let in_charge = copies
+            .iter()
+            .filter_map(|(area, copy)| Some((area, copy.standing.as_ref()?)));
+        let in_charge = BTreeMap::from_iter(in_charge.filter(|it| it.1.is_in_charge));
+        memories.retain(|area, it| {
+            let stays = it.step.is_some() || in_charge.contains_key(area);
+            if !stays {
+                self.change_copy(area, |it| it.obstacle = None);
+            }
+            stays
+        });
+        if !view.is_complete() {
+            return Vec::new();
+        }
+        let (mut layout, mut begun) = (Layout::of(&view), Vec::new());
+        for (area, standing) in &in_charge {
+            let memory = memories.entry((*area).clone()).or_insert_with(Memory::new);
+            memory.note(standing);
+            let standby = match &memory.step {
+                Some(Step::Standby(machine)) => Some(machine.clone()),
+                _ => memory.standby.clone(),
+            };
+            layout
+                .0
+                .insert((*area).clone(), (self.name.clone(), standby));
+        }
+        let patience = Duration::from_secs(self.peers.settings.borrow().replace_after_s.into());
+        // Those that have waited longest go first, so that a few that are stuck hold up no others.
+        let idle = memories
+            .iter()
+            .filter(|it| it.1.step.is_none() && it.1.due <= Instant::now());
+        let mut idle = Vec::from_iter(idle.map(|it| (it.1.due, it.0.clone())));
+        idle.sort();
+        for (_, area) in idle {
+            let memory = &memories[&area];
+            let case = Case {
+                view: &view,
+                layout: &layout,
+                area: &area,
+                standby: memory.standby.as_deref(),
+                is_overdue: memory.in_step_at.elapsed() > patience,
+                shunned: &memory.shunned,
+                failures: memory.failures,
+            };
+            let Some(step) = case.next_step().filter(|_| view.orders.lets_run(&area)) else {
+                self.change_copy(&area, |it| it.obstacle = None);
+                continue;
+            };
+            let is_alike =
+                |it: &&Step| std::mem::discriminant(*it) == std::mem::discriminant(&step);
+            if step == Step::EndMove {
+                self.change_orders(|it| it.end_move(&area));
+                memories.get_mut(&area).expect("it is idle").failures = 0;
+            } else if memories
+                .values()
+                .flat_map(|it| &it.step)
+                .filter(is_alike)
+                .count()
+                < AT_ONCE
+            {
+                if let Step::Standby(machine) = &step {
+                    layout
+                        .0
+                        .insert(area.clone(), (self.name.clone(), Some(machine.clone())));
+                }
+                self.change_copy(&area, |it| it.is_moving = true);
+                memories.get_mut(&area).expect("it is idle").step = Some(step.clone());
+                begun.push((area, step));
+            }
+        }
+        begun
+    }
+
+    async fn take_step(&self, area: &str, step: &Step) -> Result<()> {
+        let request = match step {
+            Step::Standby(machine) => {
+                if self.view().copy(machine, area).is_none() {
+                    let folder = self.folder.join(area);
+                    let parcel = spawn_blocking(move || parcel::of_standby(&folder)).await??;
+                    let sent = self.post_parcel(area, machine, parcel).await;
+                    sent.with_context(|| format!("its folder can't go to {machine}"))?;
+                }
+                http::post(routes::STANDBY, machine.clone())
+            }
+            _ => http::post(routes::HAND_OVER, ()),
+        };
+        http::read(self.send(area, request).await?).await.map(drop)
+    }
+
+    fn end_step(&self, area: &str, step: Step, outcome: Result<()>, memory: &mut Memory) {
+        let obstacle = outcome.err().map(|it| format!("{it:#}"));
+        match (step, &obstacle) {
+            (Step::Standby(machine), None) => {
+                tracing::info!(area, "its standby is on {machine}");
+                (memory.shunned, memory.failures) = Default::default();
+            }
+            (Step::Standby(machine), Some(cause)) => {
+                tracing::warn!(area, "{machine} has yet to become its standby: {cause}");
+                memory.shunned.insert(machine);
+                memory.failures += 1;
+            }
+            (_, None) => tracing::info!(area, "it is handed over"),
+            (_, Some(cause)) => tracing::info!(area, "it has yet to be handed over: {cause}"),
+        }
+        let pause = if obstacle.is_none() { SETTLING } else { RETRY };
+        (memory.step, memory.due) = (None, Instant::now() + pause);
+        self.change_copy(area, |it| (it.is_moving, it.obstacle) = (false, obstacle));
+    }
+}

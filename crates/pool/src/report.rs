@@ -1,0 +1,60 @@
+//! What an area tells its machine, and a machine the others.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use station::state::Homes;
+
+use crate::{Orders, Speed};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// While it runs the area, as far as it knows.
+    pub incarnation: Option<u64>,
+    pub homes: Option<Homes>,
+    /// Whether the registry has noted its own homes, so that it may change them.
+    pub is_in_charge: bool,
+    /// Whether it keeps its standby up to date.
+    pub is_in_step: bool,
+    pub has_summary: bool,
+    pub trouble: Option<String>,
+    /// The processor time that a whole new summary takes it, once it has made one.
+    pub cost_s: Option<f64>,
+    /// Whether the area has no more need of this copy.
+    pub has_left: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outputs {
+    pub incarnation: Option<u64>,
+    /// `now.csv` and `running.csv`. Each is empty if there is none.
+    pub now: String,
+    pub running: String,
+}
+
+/// An area's folder on one machine.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Copy {
+    /// While it has a process that has started.
+    pub standing: Option<Standing>,
+    pub has_process: bool,
+    /// Why its last process ended, until the next has started.
+    pub failure: Option<String>,
+    /// Whether its machine is moving it, and why the last try failed.
+    pub is_moving: bool,
+    pub obstacle: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub machine: String,
+    pub version: u64,
+    /// The machines that it hears.
+    pub hears: Vec<String>,
+    /// What is wrong with its settings or its disk.
+    pub trouble: Option<String>,
+    /// As last measured.
+    pub speed: Option<Speed>,
+    pub copies: BTreeMap<String, Copy>,
+    pub orders: Orders,
+}

@@ -1,0 +1,40 @@
+//! Which two of a pool's machines have an area.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+/// The registry keeps these in the area's note. Only these machines may claim the area, and only its
+/// active copy changes them.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Homes {
+    /// Rises with each claim and each change.
+    pub number: u64,
+    /// The machine whose copy noted these.
+    pub active: String,
+    pub standby: Option<String>,
+}
+
+impl Homes {
+    /// The time only lets these outrank what a restored registry has forgotten.
+    pub fn after(last: Option<&Self>, now: Timestamp, active: &str, standby: Option<&str>) -> Self {
+        let next = last.map_or(0, |it| it.number + 1);
+        Self {
+            number: next.max(now.as_millisecond().try_into().unwrap_or(0)),
+            active: active.into(),
+            standby: standby.map(Into::into),
+        }
+    }
+
+    pub fn machines(&self) -> impl Iterator<Item = &str> {
+        [&*self.active].into_iter().chain(self.standby.as_deref())
+    }
+
+    pub fn has(&self, machine: &str) -> bool {
+        self.machines().any(|it| it == machine)
+    }
+
+    /// Whom the copy on that machine talks to. For one that is not named, that is the active one.
+    pub fn partner_of(&self, machine: &str) -> Option<&str> {
+        self.machines().find(|it| *it != machine)
+    }
+}
