@@ -162,10 +162,15 @@ impl Carried {
                     .any(|short| short.contingency == it.key.0)
         };
         let single = |it: Complex| [it.re as f32, it.im as f32];
+        // A margin can make a guard bind when its flow is far from the rating.
+        let is_near = |it: &Guard| {
+            let within = it.within(&learnt.margins, point);
+            it.share(point).max(within.share(point)) > NOTED
+        };
         let matters = |it: &&Guard| match it.key.1 {
-            Subject::Transfer(_) => it.share(point) > NOTED,
+            Subject::Transfer(_) => is_near(it),
             _ if !learnt.suspects.contains(&it.key.0) => false,
-            Subject::Flow(..) => it.share(point) > NOTED,
+            Subject::Flow(..) => is_near(it),
             subject => matches!(subject, Subject::Need(_)),
         };
         let deferred = learnt.deferred.iter().flat_map(|it| it.values());
@@ -250,4 +255,42 @@ impl Carried {
         }
         learnt.post_guards(point);
     }
+}
+
+/// Cheap power crosses two lines of 100 MVA, to an area that may draw 40 MW more than it is told.
+#[test]
+fn a_guard_that_binds_only_by_its_margin_is_carried() {
+    use crate::{Area, Contingency, Haste, Leads, Offer, optimise_from};
+
+    let case = "mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 400 1 1.1 0.9; 2 2 150 0 0 0 1 1 0 400 1 1.1 0.9];
+        mpc.gen = [1 0 0 900 -900 1 100 1 2000 0; 2 0 0 900 -900 1 100 1 300 0];
+        mpc.branch = [1 2 0.001 0.02 0 100 0 0 0 0 1; 1 2 0.001 0.02 0 100 0 0 0 0 1];
+        mpc.gencost = [2 0 0 2 20 0; 2 0 0 2 60 0];";
+    let case = grid::matpower::Case::parse("case", case.as_bytes()).unwrap();
+    let grid = Transmission::new("case", case).unwrap();
+    let rules = Rules {
+        contingencies: vec![Contingency {
+            branches: vec![0],
+            ..Contingency::default()
+        }],
+        ..Rules::default()
+    };
+    let area = Area {
+        bus: grid.bus(2).unwrap(),
+        supply_pu: None,
+        offer: Offer::Fixed(&[vec![0.0; 2]]),
+        miss: summary::Miss {
+            p_mw: [40.0; 2],
+            ..Default::default()
+        },
+    };
+    let (leads, outlooks) = (Leads::default(), [Outlook::intact(1.0)]);
+    let outcome = optimise_from(&leads, &grid, &rules, &outlooks, &[area], 1, &|| {
+        Haste::None
+    });
+    assert!(outcome.periods[0].generation[0].re < NOTED * 100.0);
+    let carried = &decode(&grid, &rules, &outcome.security.carried).periods[0][0];
+    let mut subjects = carried.fits.iter().map(|it| it.key.1);
+    assert!(subjects.any(|it| matches!(it, Subject::Flow(..))));
 }
