@@ -82,6 +82,11 @@ impl Start {
         }
     }
 
+    /// Call it once limits that were found afresh have done no better than the carried ones.
+    pub fn trust_limits(&mut self) {
+        self.has_carried_limits = false;
+    }
+
     pub(super) fn caught_up(self, problem: Problem, haste: Hurry) -> Option<Self> {
         self.on_day(problem, &self.margins(problem)?, None, |day| {
             let roster = self.roster(day);
@@ -147,9 +152,10 @@ impl Start {
         let mut outlooks = Vec::from_iter(problem.outlooks.iter().map(Conditions::from));
         let is_wasteful = hold_to_one_way(grid, &mut outlooks, &outcome.periods);
         outcome.is_resumed = true;
-        discount_limits(grid, rules, &mut outcome);
-        (outcome.ending != Ending::Failed && outcome.violations.is_none() && !is_wasteful)
-            .then_some(outcome)
+        // Only a solve from nothing finds limits afresh, and without them the bound may say nothing.
+        let is_limited = discount_limits(grid, rules, &mut outcome) && haste() == Haste::None;
+        let is_lawful = outcome.ending != Ending::Failed && outcome.violations.is_none();
+        (is_lawful && !is_wasteful && !is_limited).then_some(outcome)
     }
 
     /// With a waypoint that has taken in what is new, at the same depth.

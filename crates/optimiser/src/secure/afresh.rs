@@ -8,6 +8,7 @@ use super::carry::{BINDING, decode, encode};
 use super::guard::Key;
 use super::transfer::highest_multiple;
 use crate::day::{Candidate, Day};
+use crate::head_start::Start;
 use crate::incumbent::SAVINGS_LEFT;
 use crate::least::{is_as_lawful, is_more_secure};
 use crate::{Ending, Haste, Hurry, Outcome, Rules, Transmission};
@@ -67,7 +68,7 @@ pub fn has_carried_limits(grid: &Transmission, rules: &Rules) -> bool {
     (rules.carried.as_ref()).is_some_and(|it| decode(grid, rules, &it.0).forget_transfers())
 }
 
-/// Its own proof took the carried limits for facts. Returns whether any binds.
+/// Its own proof took the carried limits for facts. Returns whether they are worth finding afresh.
 pub fn discount_limits(grid: &Transmission, rules: &Rules, outcome: &mut Outcome) -> bool {
     let (costs, worth) = (&mut outcome.costs, outcome.worth_of_higher_limits);
     if worth == 0.0 || !decode(grid, rules, &outcome.security.carried).is_limited() {
@@ -79,7 +80,7 @@ pub fn discount_limits(grid: &Transmission, rules: &Rules, outcome: &mut Outcome
     if outcome.ending == Ending::Optimal && !is_slight {
         outcome.ending = Ending::Stopped;
     }
-    true
+    !grid.is_large() || worth > SLIGHT_GAIN * outcome.costs.cost.abs()
 }
 
 pub fn with_fresh_limits(
@@ -91,12 +92,8 @@ pub fn with_fresh_limits(
     let mut first = solve(rules);
     let (own_bound, own_ending) = (first.costs.cost_lower_bound, first.ending);
     let is_limited = discount_limits(grid, rules, &mut first);
-    let is_slight =
-        grid.is_large() && first.worth_of_higher_limits <= SLIGHT_GAIN * first.costs.cost.abs();
     let carried = rules.carried.as_ref();
-    let Some((bytes, later)) =
-        carried.filter(|_| is_limited && !is_slight && haste() == Haste::None)
-    else {
+    let Some((bytes, later)) = carried.filter(|_| is_limited && haste() == Haste::None) else {
         return first;
     };
     let mut legacy = decode(grid, rules, bytes);
@@ -112,6 +109,9 @@ pub fn with_fresh_limits(
     let is_cheaper = fresh.costs.cost < first.costs.cost;
     if is_more_secure(&fresh, &first) || is_cheaper && !is_more_secure(&first, &fresh) {
         return fresh;
+    }
+    if !is_cheaper && fresh.ending == Ending::Optimal {
+        first.start.iter_mut().for_each(Start::trust_limits);
     }
     let discounted = first.costs.cost_lower_bound.min(fresh.costs.cost);
     first.costs.cost_lower_bound = own_bound.min(fresh.costs.cost_lower_bound.max(discounted));

@@ -12,7 +12,7 @@ use synthetic::summaries::stand_in;
 use crate::ac::check_stated_violations;
 use crate::fleet::{Fleet, start};
 use crate::large::enlarged;
-use crate::secure::{dilemma, meshed};
+use crate::secure::{dilemma, meshed, weak_lines};
 use crate::voltages::{MORE_LOAD, down_a_long_line};
 
 const AREAS: usize = 40;
@@ -240,4 +240,16 @@ fn a_solve_that_goes_on_has_the_real_plans_and_prices() {
             let [own, cold] = storm.solve_from(head_start);
             assert_eq!(own.is_resumed, is_resumed, "{at}: {own}\n{cold}");
         });
+}
+
+/// The town's own plant is too small to keep the limit, so the last cycle's is broken at its full penalty.
+#[test]
+fn a_limit_from_the_last_cycle_leaves_a_bound_as_close_as_from_nothing() {
+    let mut fleet = enlarged(weak_lines(), 0);
+    fleet.case.generators.last_mut().unwrap().p_max = 10.0;
+    fleet.rules.carried = Some((fleet.solve().security.carried, 1));
+    let storm = Storm::new(fleet, 0);
+    let [own, cold] = storm.solve_from(storm.rehearsed(0.0, AT_EASE));
+    let [own, cold] = [own, cold].map(|it| it.costs.cost_lower_bound / it.costs.cost);
+    assert!(cold > 0.99 && own > 0.99, "{own} against {cold}");
 }
