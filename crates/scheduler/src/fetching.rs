@@ -37,6 +37,8 @@ pub struct Fetcher {
     /// Of each area's last summary.
     sizes: Mutex<HashMap<String, (Digest, usize)>>,
     flight: tokio::sync::Mutex<Flight>,
+    /// Since when some summary has always been wanted.
+    busy_since: Mutex<Option<Instant>>,
 }
 
 /// The calls under way. They outlast a fetch that is dropped, so that the next loses nothing that has crossed.
@@ -70,6 +72,7 @@ impl Fetcher {
             bases: Arc::default(),
             sizes: Mutex::default(),
             flight: flight.into(),
+            busy_since: Mutex::default(),
         }
     }
 
@@ -83,6 +86,15 @@ impl Fetcher {
 
     fn sizes(&self) -> MutexGuard<'_, HashMap<String, (Digest, usize)>> {
         self.sizes.lock().expect("no holder panics")
+    }
+
+    /// Whether summaries are being saved faster than they come.
+    pub fn is_behind(&self) -> bool {
+        self.busy_since().is_some_and(|it| it.elapsed() >= BRISK.0)
+    }
+
+    fn busy_since(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.busy_since.lock().expect("no holder panics")
     }
 
     /// Gives up any earlier call that has none of the `wanted`.
@@ -103,6 +115,7 @@ impl Fetcher {
         let mut queue = Vec::from_iter(wanted.difference(&sent).map(sized));
         queue.sort_unstable();
         let mut queue = &queue[..];
+        self.busy_since().get_or_insert_with(Instant::now);
         loop {
             while let count @ 1.. = flight.room_for(queue) {
                 let summaries = queue
@@ -121,6 +134,7 @@ impl Fetcher {
                 });
             }
             let Some(batch) = flight.next().await else {
+                *self.busy_since() = None;
                 return Ok(());
             };
             arrived(Vec::from_iter(
@@ -332,6 +346,8 @@ mod tests {
         let [first, second] = [0, 1].map(|_| rig.save(1, LARGE_BYTES));
         assert_eq!(rig.fetched_within(limit, &first).await, 0);
         assert_eq!(rig.fetched_within(limit, &second).await, 0);
+        assert!(rig.0.is_behind());
         assert_eq!(rig.fetched_within(limit / 2, &second).await, 1);
+        assert!(!rig.0.is_behind());
     }
 }

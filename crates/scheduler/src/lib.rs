@@ -101,7 +101,10 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let threads = config.threads.unwrap_or(cores).max(1);
     let (sender, is_active) = watch::channel(false);
     let (eager, is_eager) = watch::channel(false);
-    tasks.spawn(cores::share(config.standby_waits, is_active.clone(), eager));
+    let cache = Cache::new(fetcher.clone(), threads)?;
+    let (waits, fetches) = (config.standby_waits, cache.fetcher.clone());
+    let is_behind = move || fetches.is_behind();
+    tasks.spawn(cores::share(waits, is_active.clone(), eager, is_behind));
     let heartbeat = Heartbeat {
         name,
         is_active: sender,
@@ -109,12 +112,12 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         metrics: metrics.clone(),
         alarms: alarms.clone(),
     };
-    tasks.spawn(fetching::keep_in_touch(fetcher.clone()));
+    tasks.spawn(fetching::keep_in_touch(fetcher));
     let beating = heartbeat.run(client.clone(), deliveries.clone());
     tasks.spawn(async move { _ = beating.await });
     let solver = Arc::new(Solver::new(
         deliveries.clone(),
-        Cache::new(fetcher, threads)?,
+        cache,
         Recall::new(client.clone(), deliveries.clone(), alarms.clone()),
         threads,
         config.clock.is_some(),
