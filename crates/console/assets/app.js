@@ -1,6 +1,7 @@
 // Logs in, picks the view from the address, and keeps it up to date.
 
 import { area } from "./area.js";
+import { day } from "./day.js";
 import { now } from "./now.js";
 import { LoggedOut, Trouble, clock, el, explain, merge, section } from "./page.js";
 import { schedule, schedules } from "./schedules.js";
@@ -10,6 +11,7 @@ import { statements } from "./statements.js";
 const VIEWS = new Map([
   ["now", [now, 1000]],
   ["area", [area, 5000]],
+  ["day", [day, 2000]],
   ["schedules", [schedules, 5000]],
   ["schedule", [schedule, 5000]],
   ["statements", [statements, 5000]],

@@ -1,5 +1,6 @@
 // One area.
 
+import { areaDay } from "./day.js";
 import {
   CONDITIONS, HELD, cycleLink, el, explain, figures, link, list, merge, minute, nothing, number, picture, read, result, second,
   section, table,
@@ -11,6 +12,8 @@ export async function area(query, memory) {
   const data = await read(`area?${query}`);
   const { status, state, version } = data;
   const drawn = version && (await charts(query, data, memory));
+  // With a summary to draw, it goes under the slider.
+  const alone = !version && (await areaDay(status.area, data.cycle));
   const metered = await meter(status, memory);
   // The slider has pinned what was shown meanwhile.
   if (asked !== pin()) return area(query, memory);
@@ -28,6 +31,7 @@ export async function area(query, memory) {
     el("div", { class: "bad" }, data.troubles.length ? list(data.troubles.map((text) => `⚠ ${text}`)) : null),
     el("p", {}, caption(query, data)),
     el("div", { id: "charts", class: "stack" }, drawn ?? nothing(data.versions.length ? `No summary of it was scheduled in cycle ${data.cycle}.` : "It has saved no summary.")),
+    el("div", { class: "stack" }, alone || null),
     el("div", { id: "meter", class: "charts" }, metered),
     el("div", { class: "columns" }, versions(query, data.versions), results(data.reports)),
     timeline(query, data),
@@ -71,15 +75,16 @@ function caption(query, { state, fallback, version, scheduled, was_used }) {
   ];
 }
 
-async function charts(query, { version, scheduled, cycle }, memory) {
+async function charts(query, { version, scheduled, cycle, fallback }, memory) {
   const period = Math.min(Math.max(Math.trunc(query.get("period")) || 0, 0), version.periods - 1);
   const asked = { digest: version.digest, period, ...(scheduled && { scheduled: version.cycle }) };
   const chosen = query.get("period");
   const drawn = await read(`area/charts?${new URLSearchParams(asked)}`);
+  const room = scheduled || fallback ? await areaDay(query.get("id"), cycle, drawn.start) : [];
   // The slider has moved meanwhile.
-  if (chosen !== query.get("period")) return charts(query, { version, scheduled, cycle }, memory);
+  if (chosen !== query.get("period")) return charts(query, { version, scheduled, cycle, fallback }, memory);
   // An update keeps the first slider, so its listener must find what is shown now.
-  memory.shown = { query, version, scheduled, cycle };
+  memory.shown = { query, version, scheduled, cycle, fallback };
   const slider = el("input", { type: "range", min: 0, max: version.periods - 1, value: period, oninput: (event) => slide(event, memory) });
   for (const old of document.querySelectorAll("#charts input")) old.value = period;
   const image = (id, alt) => el("section", {}, el("img", { id, src: picture(drawn[id]), alt }));
@@ -94,6 +99,7 @@ async function charts(query, { version, scheduled, cycle }, memory) {
       drawn.energy && image("energy", "The share of the stores' headroom that the schedule uses"),
       drawn.stored && image("stored", "The MWh that the stores could still give and take"),
     ),
+    ...room,
   ];
 }
 

@@ -64,6 +64,7 @@ export const number = (value, digits = 0) =>
 export const clock = (time) => new Date(time).toISOString().slice(11, 19);
 export const second = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
 export const minute = (time) => new Date(time).toISOString().slice(0, 16).replace("T", " ");
+export const periodAt = (start, period) => Date.parse(start) + period * 15 * 60_000;
 
 export const section = (title, ...body) => el("section", {}, el("h2", {}, title), ...body);
 export const nothing = (text) => el("p", { class: "faint" }, text);

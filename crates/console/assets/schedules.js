@@ -1,6 +1,6 @@
 // The list of past schedules, and one schedule.
 
-import { areaLink, cycleLink, download, el, figures, link, minute, number, read, result, second, section, table } from "./page.js";
+import { areaLink, cycleLink, download, el, figures, link, minute, number, periodAt, read, result, second, section, table } from "./page.js";
 
 export async function schedules(query) {
   const cycles = await read(`schedules?${query}`);
@@ -33,6 +33,8 @@ export async function schedule(query, memory) {
       "p",
       { class: "faint" },
       `ID ${id} `,
+      el("a", { href: link("day", { cycle }) }, "Its day in pictures"),
+      " ",
       el("button", { onclick: () => download(`schedules/${cycle}/csv`, `schedule-${cycle}.csv`, memory) }, "Export CSV"),
       el("span", { id: "export", class: "bad", role: "status" }, memory.exportFailure ?? ""),
     ),
@@ -86,7 +88,6 @@ function congestion(lines) {
   return section("Congested lines", table(headings, lines.map(row), "None"));
 }
 
-const periodAt = (start, period) => minute(Date.parse(start) + period * 15 * 60_000);
 const abridged = (rows, all) => (rows.length < all ? el("p", { class: "faint" }, `These are ${rows.length} of ${all}. The scheduler's schedule.json has them all.`) : null);
 
 function studies(security, outages, binding, start) {
@@ -99,7 +100,7 @@ function studies(security, outages, binding, start) {
 }
 
 function cutOff({ splits, splitting }, start) {
-  const row = (it) => [it.contingency, `${it.buses}`, number(it.load_mw, 1), number(it.generation_mw, 1), periodAt(start, it.period)];
+  const row = (it) => [it.contingency, `${it.buses}`, number(it.load_mw, 1), number(it.generation_mw, 1), minute(periodAt(start, it.period))];
   const headings = ["Contingency", "Buses", "Load (MW)", "Generation (MW)", "When (UTC)"];
   return section("Outages that cut buses off", table(headings, splits.map(row), "This schedule doesn't name them"), abridged(splits, splitting));
 }
@@ -108,7 +109,7 @@ function worst(outages, { contingencies, unsecured }, start) {
   const row = ({ contingency, trouble, period, unsecured_periods }) => [
     contingency,
     el("span", { class: unsecured_periods ? "bad" : null }, trouble),
-    periodAt(start, period),
+    minute(periodAt(start, period)),
     `${unsecured_periods}`,
   ];
   const headings = ["Contingency", "At its worst", "When (UTC)", "Periods not secured"];

@@ -6,6 +6,7 @@
 mod alarms;
 mod area;
 mod charts;
+mod day;
 mod errors;
 mod events;
 mod health;
@@ -61,6 +62,7 @@ struct Console {
     errors: errors::Errors,
     in_force: in_force::Cache,
     charts: charts::Cache,
+    days: day::Cache,
     now: now::Cache,
     statements: statements::Shown,
 }
@@ -78,6 +80,7 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
         errors: Default::default(),
         in_force: Default::default(),
         charts: Default::default(),
+        days: Default::default(),
         now: Default::default(),
         statements: Default::default(),
     };
@@ -90,6 +93,8 @@ pub async fn start(config: &Config) -> anyhow::Result<String> {
         .route("/api/area", get(area::show))
         .route("/api/area/charts", get(charts::show))
         .route("/api/area/meter", get(statements::meter))
+        .route("/api/area/day", get(day::show_area))
+        .route("/api/day", get(day::show))
         .route("/api/statement", get(statements::show))
         .route("/api/statement/{id}/{file}", get(statements::export))
         .route("/api/schedules", get(schedules::list))
@@ -118,6 +123,7 @@ fn assets() -> Router {
         asset!("/page.js", "text/javascript"),
         asset!("/now.js", "text/javascript"),
         asset!("/area.js", "text/javascript"),
+        asset!("/day.js", "text/javascript"),
         asset!("/schedules.js", "text/javascript"),
         asset!("/statements.js", "text/javascript"),
     ];

@@ -13,7 +13,12 @@ const LEAST: Point = [60.0, 330.0];
 const MOST: Point = [620.0, 36.0];
 /// Stands for a point that isn't known. A line breaks there.
 pub const GAP: Point = [f64::NAN; 2];
-const INK: &str = "#1c2530";
+pub const INK: &str = "#1c2530";
+pub const RULE: Style = Style::Line {
+    colour: "#e3e7ec",
+    dashes: "none",
+};
+pub const CHOSEN: Style = Style::Outline { dashes: "none" };
 
 #[derive(Clone, Copy)]
 pub enum Style {
@@ -61,10 +66,10 @@ impl Chart {
 
     /// Draws a chart over time, with one period marked.
     pub fn marking(&self, period: usize) -> Document {
-        let ([low, high], at) = (self.extent(1), period as f64);
-        let band = vec![[at, low], [at + 1.0, low], [at + 1.0, high], [at, high]];
+        let at = period as f64;
+        let band = rectangle([at, at + 1.0], self.extent(1)).into();
         let mut marked = self.clone();
-        marked.add("Chosen period", Style::Outline { dashes: "none" }, band);
+        marked.add("Chosen period", CHOSEN, band);
         marked.draw()
     }
 
@@ -76,29 +81,12 @@ impl Chart {
         };
         // The usual height has room for two rows of the legend.
         let height = HEIGHT + 18.0 * self.series.len().div_ceil(3).saturating_sub(2) as f64;
-        let mut svg = Document::new()
-            .set("viewBox", (0, 0, WIDTH, height))
-            .set("width", WIDTH)
-            .set("height", height)
-            .set("font-family", "system-ui, sans-serif")
-            .set("font-size", 14)
-            .add(Title::new(&self.title))
-            .add(polygon(&[
-                [0.0, 0.0],
-                [WIDTH, 0.0],
-                [WIDTH, height],
-                [0.0, height],
-            ]))
-            .add(text(&self.title, [LEAST[0], 20.0], "start").set("font-weight", 600))
+        let mut svg = page(&self.title, height)
             .add(text(self.axes[0], [WIDTH / 2.0, LEAST[1] + 34.0], "middle"))
             .add(
                 text(self.axes[1], [-HEIGHT * 0.44, 16.0], "middle")
                     .set("transform", "rotate(-90)"),
             );
-        let rule = Style::Line {
-            colour: "#e3e7ec",
-            dashes: "none",
-        };
         let across = if self.ticks.is_empty() {
             round_ticks(ranges[0])
         } else {
@@ -106,12 +94,12 @@ impl Chart {
         };
         for (value, label) in across {
             let x = pixel(0, value);
-            svg.append(rule.draw(&[[x, LEAST[1]], [x, MOST[1]]]));
+            svg.append(RULE.draw(&[[x, LEAST[1]], [x, MOST[1]]]));
             svg.append(text(&label, [x, LEAST[1] + 16.0], "middle"));
         }
         for (value, label) in round_ticks(ranges[1]) {
             let y = pixel(1, value);
-            svg.append(rule.draw(&[[LEAST[0], y], [MOST[0], y]]));
+            svg.append(RULE.draw(&[[LEAST[0], y], [MOST[0], y]]));
             svg.append(text(&label, [LEAST[0] - 6.0, y + 4.0], "end"));
         }
         for (index, series) in self.series.iter().enumerate() {
@@ -152,7 +140,7 @@ impl Chart {
 }
 
 impl Style {
-    fn draw(self, pixels: &[Point]) -> Element {
+    pub fn draw(self, pixels: &[Point]) -> Element {
         let (name, fill, stroke, dashes) = match self {
             Self::Area { fill } => ("polygon", fill, "#2a6fb0", "none"),
             Self::Outline { dashes } => ("polygon", "none", "#5b6673", dashes),
@@ -210,11 +198,25 @@ impl Style {
     }
 }
 
-fn polygon(pixels: &[Point]) -> Element {
-    shape("polygon", pixels, "#fff")
+/// Blank but for its title.
+pub fn page(title: &str, height: f64) -> Document {
+    let paper = rectangle([0.0, WIDTH], [0.0, height]);
+    Document::new()
+        .set("viewBox", (0, 0, WIDTH, height))
+        .set("width", WIDTH)
+        .set("height", height)
+        .set("font-family", "system-ui, sans-serif")
+        .set("font-size", 14)
+        .add(Title::new(title))
+        .add(shape("polygon", &paper, "#fff"))
+        .add(text(title, [LEAST[0], 20.0], "start").set("font-weight", 600))
 }
 
-fn shape(name: &str, pixels: &[Point], fill: &str) -> Element {
+pub fn rectangle([left, right]: [f64; 2], [top, bottom]: [f64; 2]) -> [Point; 4] {
+    [[left, top], [right, top], [right, bottom], [left, bottom]]
+}
+
+pub fn shape(name: &str, pixels: &[Point], fill: &str) -> Element {
     let points: Vec<_> = pixels
         .iter()
         .map(|[x, y]| format!("{x:.1},{y:.1}"))
@@ -225,7 +227,7 @@ fn shape(name: &str, pixels: &[Point], fill: &str) -> Element {
     element
 }
 
-fn text(content: &str, [x, y]: Point, anchor: &str) -> Text {
+pub fn text(content: &str, [x, y]: Point, anchor: &str) -> Text {
     Text::new(content)
         .set("x", x)
         .set("y", y)

@@ -10,11 +10,12 @@ use svg::node::element::Group;
 use crate::chart::{Chart, GAP, HEIGHT, Style, WIDTH};
 use crate::shape::{self, Point};
 
-const CERTIFIED: Style = Style::Area { fill: "#d6e8f8" };
+pub const CERTIFIED: Style = Style::Area { fill: "#d6e8f8" };
+pub const AS_SCHEDULED: Style = Style::Area { fill: "#9cc6ec" };
 const DASHES: [&str; 4] = ["none", "7 4", "2 3", "10 3 2 3"];
 const COLOURS: [&str; 4] = ["#c2410c", "#1c2530", "#2a6fb0", "#15803d"];
 
-fn line(index: usize) -> Style {
+pub fn line(index: usize) -> Style {
     Style::Line {
         colour: COLOURS[index % COLOURS.len()],
         dashes: DASHES[(index + index / DASHES.len()) % DASHES.len()],
@@ -41,11 +42,7 @@ pub fn region(summary: &Summary, index: usize, setpoints: &[Vec<f64>]) -> Docume
     }
     if let Some(setpoint) = setpoints.get(index) {
         let slice = shape::slice(&period.facets, &setpoint[2..]);
-        chart.add(
-            "At scheduled energy",
-            Style::Area { fill: "#9cc6ec" },
-            slice,
-        );
+        chart.add("At scheduled energy", AS_SCHEDULED, slice);
         chart.add("Setpoint", Style::Dot, vec![[setpoint[0], setpoint[1]]]);
     }
     chart.add("Plan", Style::Cross, vec![period.plan]);
@@ -141,7 +138,7 @@ fn over_time(summary: &Summary, subject: &str, axis: &'static str) -> Chart {
     over_periods(format!("{}: {subject}", summary.area), axis, starts)
 }
 
-fn over_periods(
+pub fn over_periods(
     title: String,
     axis: &'static str,
     starts: impl ExactSizeIterator<Item = Timestamp>,
@@ -158,7 +155,7 @@ fn over_periods(
 }
 
 /// Each value holds for its whole period.
-fn steps(values: impl Iterator<Item = Option<f64>>) -> Vec<Point> {
+pub fn steps(values: impl Iterator<Item = Option<f64>>) -> Vec<Point> {
     let step = |at: f64, value| [[at, value], [at + 1.0, value]];
     (values.enumerate())
         .flat_map(|(at, value)| value.map_or([GAP; 2], |it| step(at as f64, it)))
