@@ -121,7 +121,7 @@ const scrolling = (nodes) => el("div", { class: "scroll" }, nodes);
 function limits(all, when) {
   const row = (it) => [branch(it.branch), it.contingency ?? "–", number(it.loading_mva, 1), number(it.rating_mva, 1), number(it.shadow_price, 2)];
   const headings = ["Branch", "After the outage", "Loading (MVA)", "Rating (MVA)", "Shadow price"];
-  const meaning = all.count ? nothing("A shadow price is what one more MVA of rating would save in an hour.") : null;
+  const meaning = all.count ? nothing("A shadow price is what one more MVA of rating would save in an hour. A loading may be under its rating by the room that is kept for the areas' errors.") : null;
   return section(`At a limit, ${when}`, scrolling(largest(all, headings, row, "None")), meaning);
 }
 

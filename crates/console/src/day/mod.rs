@@ -9,18 +9,20 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, State};
 use jiff::Timestamp;
+use ledger::Ended;
 use plot::desk::Periods;
 use protocol::{Error, Span};
 use scheduler::desk::{AreaDay, Report};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use summary::{MissedOrder, PERIOD};
+use summary::{MissedOrder, PERIOD, ScheduleId};
 
 use crate::{Answer, Console};
 use pictures::Pictures;
 pub use read::Cache;
 
 struct Day {
+    id: ScheduleId,
     periods: Periods,
     /// An operator's has only its own areas, and nothing of the grid.
     report: Report,
@@ -55,10 +57,15 @@ pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selec
         Some(cycle) => console.check_not_revoked().await.map(|()| cycle)?,
         None => match console.client.cycles(Span::newest(1)).await?.pop() {
             None => return Ok(Json(json!({"lack": "no_cycle"}))),
-            Some(last) if last.schedule.is_none() => {
-                return Ok(Json(json!({"lack": "skipped", "cycle": last.cycle.number})));
+            Some(Ended {
+                cycle, schedule, ..
+            }) => {
+                let Some(schedule) = schedule else {
+                    return Ok(Json(json!({"lack": "skipped", "cycle": cycle.number})));
+                };
+                console.days.forget_unless(cycle.number, schedule.id);
+                cycle.number
             }
-            Some(last) => last.cycle.number,
         },
     };
     answer(&console, cycle, |day| {

@@ -9,7 +9,7 @@ use protocol::calls::MAX_FETCH;
 use protocol::{Client, Error};
 use scheduler::desk::{AreaDay, Report};
 use serde::Serialize;
-use summary::{Basis, Part, Schedule, Summary};
+use summary::{Basis, Part, Schedule, ScheduleId, Summary};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::timeout;
@@ -36,6 +36,15 @@ type Read = Result<Result<Arc<Day>, Lack>, Error>;
 pub struct Cache(Mutex<VecDeque<(u64, watch::Receiver<Option<Read>>)>>);
 
 impl Cache {
+    /// A registry that is restored from a backup uses its cycles' numbers again.
+    pub(super) fn forget_unless(&self, cycle: u64, id: ScheduleId) {
+        let mut recent = self.0.lock().expect("no holder panics");
+        let mut same = recent.iter().filter(|it| it.0 == cycle);
+        if same.any(|it| matches!(&*it.1.borrow(), Some(Ok(Ok(day))) if day.id != id)) {
+            recent.clear();
+        }
+    }
+
     pub(super) async fn day(console: &Arc<Console>, cycle: u64) -> Read {
         let recent = || console.days.0.lock().expect("no holder panics");
         let mut reading = {
@@ -88,6 +97,7 @@ async fn read(client: &Client, cycle: u64) -> Read {
     let periods = Periods { start, count };
     let missed = schedule.findings().map(|it| it.missed_orders.clone());
     Ok(Ok(Arc::new(block_in_place(|| Day {
+        id: schedule.id(),
         pictures: Pictures::new(periods, &report),
         totals: pictures::totals(periods, &report),
         missed_orders: missed.unwrap_or_default(),
