@@ -16,6 +16,11 @@ use crate::{Corner, Triangulation};
 
 /// Two rounds leave about the first of these shares of a set's length. Each that is too much calls for one more.
 const LEFT_BY_ROUNDS: [f64; 2] = [1e-3, 1e-4];
+/// A period that would need more slices in all is allowed a wider gap, by at least this factor each time.
+const MOST_SLICES: usize = 48;
+const LEAST_LOOSENING: f64 = 1.3;
+/// Beyond this in all, a thin set may have no inside left.
+const MOST_LOOSENING: f64 = 4.0;
 
 impl Prover {
     /// Bounds the exchange along the boundary, and over each triangle that uses energy. It takes the witnesses
@@ -43,18 +48,23 @@ impl Prover {
         let rim = boundary(&Vec::from_iter(
             triangulation.triangles.iter().map(|it| it.map(usize::from)),
         ));
-        let scale = Scale::new(&points, &rim, tree.losses, day.network.base_mva);
-        let size = points
-            .iter()
-            .map(|it| it.exchange[0].l1_norm())
-            .fold(0.0, f64::max);
-        let too_much = LEFT_BY_ROUNDS
-            .iter()
-            .filter(|&it| it * size > scale.allowed.re.min(scale.allowed.im));
-        let rounds = 2 + too_much.count() as u8;
-        let mut cutter = Cutter::new(&scale, points, &triangulation.triangles, &rim);
-        cutter.cut();
-        let (groups, points) = (cutter.groups(), &cutter.points);
+        let mut scale = Scale::new(&points, &rim, tree.losses, day.network.base_mva);
+        let mut loosening_left = MOST_LOOSENING;
+        let (cutter, groups) = loop {
+            let mut cutter = Cutter::new(scale, points.clone(), &triangulation.triangles, &rim);
+            cutter.cut();
+            let groups = cutter.groups();
+            let excess = (groups.len() * usize::from(cutter.slices)) as f64 / MOST_SLICES as f64;
+            let factor = excess.sqrt().max(LEAST_LOOSENING).min(loosening_left);
+            if excess <= 1.0 || factor <= 1.0 {
+                break (cutter, groups);
+            }
+            (scale.allowed, loosening_left) = (scale.allowed * factor, loosening_left / factor);
+        };
+        let size = (points.iter().map(|it| it.exchange[0].l1_norm())).fold(0.0, f64::max);
+        let allowed = scale.allowed.re.min(scale.allowed.im);
+        let too_much = LEFT_BY_ROUNDS.iter().filter(|&it| it * size > allowed);
+        let (rounds, points) = (2 + too_much.count() as u8, &cutter.points);
         let poles = Vec::from_iter(
             triangulation
                 .poles
@@ -168,7 +178,7 @@ impl Prover {
         for block in &tree.blocks {
             let scene = Scene::new(tree, &self.given, block, &tile.top);
             self.lines
-                .fit(scene, &self.inputs, &tile.guides, &mut self.columns);
+                .fit(scene, &self.inputs, &tile, &mut self.columns);
             for (point, sent) in tile.points.iter().zip(&mut sent) {
                 self.inputs
                     .gather(block, block.certain(), point, &mut self.columns);

@@ -6,14 +6,14 @@ use grid::lanes::{F32, F32s, dispatch, prelude::*};
 use super::corners::Solved;
 use super::plan::{Blend, mixed};
 use super::span::{LANES, Span};
-use crate::polygon::cross;
+use crate::polygon::{Polygon, dot};
 
 /// The gap that a patch may have, as a share of its set's width. A wall loses less, since it has only one side of that.
 const ALLOWED: f64 = 0.035;
 /// The share of a gap in Q that shows in the losses of P.
 const INTO_P: f64 = 0.03;
-/// However far the band moves a set, it counts as having this share of its width.
-const LEAST_LEFT: f64 = 0.1;
+/// Rounding costs more than this.
+const LEAST_ALLOWED_MVA: f64 = 1e-5;
 
 /// A witness after its pull, or the middle of two points.
 #[derive(Clone)]
@@ -70,6 +70,7 @@ pub fn passed_knees(solved: &[Solved]) -> Vec<[Vec<F32s>; 2]> {
 }
 
 /// What a gap costs one set.
+#[derive(Clone, Copy)]
 pub struct Scale {
     /// The gaps in P and Q that a patch may have, in MVA.
     pub allowed: Complex,
@@ -80,19 +81,28 @@ pub struct Scale {
 
 impl Scale {
     pub fn new(points: &[Point], rim: &[[usize; 2]], losses: Complex, base_mva: f64) -> Self {
-        let ends = || rim.iter().map(|it| points[it[0]].exchange);
-        let swept = |it: &[usize; 2]| cross(points[it[0]].exchange[0], points[it[1]].exchange[0]);
-        let area = 0.5 * rim.iter().map(swept).sum::<f64>().abs();
-        let width = |own: fn(Complex) -> f64, other: fn(Complex) -> f64| {
-            let along = || ends().map(|it| other(it[0]));
+        let hull =
+            |end: usize| Polygon::hull(rim.iter().map(|it| points[it[0]].exchange[end]).collect());
+        let Polygon(other) = hull(1);
+        let sides = other
+            .iter()
+            .zip(other.iter().cycle().skip(1))
+            .map(|(&tail, &head)| {
+                let outward = (tail - head) * Complex::I;
+                (outward, dot(outward, tail))
+            });
+        // No set is larger than what both ends of the band can make. Where that is nothing, no effort will help.
+        let both = hull(0).cut(sides);
+        let allowed = |across: fn(&Complex) -> f64| {
+            let along = || both.0.iter().map(across);
             let length = along().fold(f64::MIN, f64::max) - along().fold(f64::MAX, f64::min);
-            let swing =
-                ends().map(|[low, high]| own(high - low).abs()).sum::<f64>() / rim.len() as f64;
-            let width = area / length;
-            (ALLOWED * (width - swing).max(LEAST_LEFT * width)).max(f64::MIN_POSITIVE)
+            match both.area() > 0.0 {
+                true => (ALLOWED * both.area() / length).max(LEAST_ALLOWED_MVA),
+                false => f64::INFINITY,
+            }
         };
         Self {
-            allowed: Complex::new(width(|it| it.re, |it| it.im), width(|it| it.im, |it| it.re)),
+            allowed: Complex::new(allowed(|it| it.im), allowed(|it| it.re)),
             losses: losses / base_mva,
             base_mva,
         }

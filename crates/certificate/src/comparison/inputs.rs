@@ -31,6 +31,7 @@ pub struct Slice<'a> {
     /// The blends that the lines are to suit.
     pub guides: &'a [Blend],
     pub points: &'a [Blend],
+    pub is_sector: bool,
 }
 
 /// One blend in each lane, as places among the inputs and their weights.
@@ -44,6 +45,8 @@ pub struct Batch {
 pub struct Tile {
     /// The interface's W.
     pub top: Spans,
+    /// 1 in each sector's lanes, and otherwise 0.
+    pub are_sectors: F32s,
     pub guides: Vec<Batch>,
     pub points: Vec<Batch>,
 }
@@ -55,7 +58,15 @@ impl<'a> Slice<'a> {
             ends: [index, index + 1].map(|it| f64::from(it) / f64::from(count)),
             guides,
             points,
+            is_sector: false,
         })
+    }
+
+    pub fn of_sector(self) -> Self {
+        Self {
+            is_sector: true,
+            ..self
+        }
     }
 }
 
@@ -137,6 +148,7 @@ impl Inputs {
         };
         Tile {
             top: [0, 1].map(|side| F32s(tops.map(|it| it[side]))),
+            are_sectors: F32s(from_fn(|lane| slice(lane).is_sector.into())),
             guides: batches(|it| it.guides),
             points: batches(|it| it.points),
         }

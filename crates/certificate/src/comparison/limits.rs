@@ -42,7 +42,7 @@ impl Prover {
         let mut verdicts = Vec::from_iter(trials.iter().map(|it| Ok(vec![0.0; it.points.len()])));
         let mut slices = Vec::new();
         for (index, Trial { patch, points }) in trials.iter().enumerate() {
-            let own = Slice::all(patch.slices, &patch.guides, points);
+            let own = Slice::all(patch.slices, &patch.guides, points).map(Slice::of_sector);
             slices.extend(own.map(|slice| (index, patch.rounds, slice)));
         }
         let alike = slices.chunk_by(|one, other| one.1 == other.1);
@@ -79,7 +79,7 @@ impl Prover {
         for block in &tree.blocks {
             let scene = Scene::new(tree, &self.given, block, &tile.top);
             self.lines
-                .fit(scene, &self.inputs, &tile.guides, &mut self.columns);
+                .fit(scene, &self.inputs, &tile, &mut self.columns);
             self.judge.begin(scene);
             for (index, (point, pulls)) in tile.points.iter().zip(&mut pulls).enumerate() {
                 let count = block.certain() + block.sites;

@@ -6,18 +6,23 @@ use grid::lanes::fearless_simd::mask32x16;
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::Scene;
-use super::flow::{Flow, State};
-use super::inputs::{Batch, Inputs, SLICES};
-use super::span::{Span, Spans, within};
+use super::flow::Flow;
+use super::inputs::{Inputs, SLICES, Tile};
+use super::span::{Span, Spans, at_least, within};
 use super::tree::Row;
 use crate::exact::fused;
 
 /// The steps of the first guide's flow, and of each later one, which starts from the last.
-const STEPS: [usize; 2] = [4, 2];
+const FIRST_STEPS: usize = 4;
+const LATER_STEPS: usize = 2;
 /// As a share of a ramp's width. It keeps a share from jumping where all guides are at the knee.
 const BLUR: f32 = 1e-3;
-/// A branch gets no credit up to this share of its rating.
-const NEAR_RATING: f32 = 0.7;
+/// A branch gets no credit up to this share of its rating's square.
+const NEAR_RATING: f32 = 0.5;
+/// A guide's room is the share of a rating's square that it leaves, or its distance from a voltage limit over this much of W.
+const VOLTAGE_ROOM: f32 = 0.1;
+/// In a sector, it counts as one over its room, and this much more.
+const LEAST_ROOM: f32 = 0.05;
 
 /// Those of one block, with one slice in each two lanes.
 #[derive(Clone, Debug, Default)]
@@ -27,11 +32,14 @@ pub struct Lines {
     pub ramps: Vec<Spans>,
     pub bends: Vec<Spans>,
     pub flow: Flow,
-    /// By row: the guides' range of W, P and Q. Then the squared current of the one that is nearest to the
-    /// rating, and its Q if the curves' flows against that.
-    extents: Vec<([Spans; 3], Spans)>,
-    /// By plant: that of P.
-    powers: Vec<Spans>,
+    /// By row.
+    seen: Vec<Seen>,
+    /// For each ramp and then each bend: the guides' range of distances from its foot, and from its top, each times how much it counts.
+    distances: Vec<[Spans; 2]>,
+    /// By depth, the least room on the way from the interface.
+    rooms: Vec<F32s>,
+    /// By site, how much the last guide counts.
+    weights: Vec<F32s>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -44,149 +52,188 @@ pub struct Line {
     pub touch: F32s,
 }
 
+/// What the guides' flows have shown of a row.
+#[derive(Clone, Debug)]
+struct Seen {
+    /// Of W, P and Q.
+    ranges: [Spans; 3],
+    /// The greatest share of its rating's square, and the Q then if the curves' flows against that.
+    loading: F32s,
+    opposed: F32s,
+}
+
 impl Lines {
-    pub fn fit(
-        &mut self,
-        scene: Scene,
-        inputs: &Inputs,
-        guides: &[Batch],
-        columns: &mut Vec<F32s>,
-    ) {
-        let none = [F32s::splat(f32::MAX), F32s::splat(f32::MIN)];
-        self.extents.clear();
-        let near = |it: &Row| {
-            (
-                [none; 3],
-                [(NEAR_RATING * it.most_current).powi(2), 0.0].map(F32s::splat),
-            )
+    pub fn fit(&mut self, scene: Scene, inputs: &Inputs, tile: &Tile, columns: &mut Vec<F32s>) {
+        let unseen = Seen {
+            ranges: [[F32s::splat(f32::MAX), F32s::splat(f32::MIN)]; 3],
+            loading: F32s::splat(NEAR_RATING),
+            opposed: F32s::ZERO,
         };
-        self.extents.extend(scene.rows.iter().map(near));
-        self.powers.clear();
-        self.powers.resize(scene.block.plants.len(), none);
+        self.seen.clear();
+        self.seen.resize(scene.rows.len(), unseen);
+        self.distances.clear();
+        (self.distances).resize(
+            scene.ramps().len() + scene.bends().len(),
+            Default::default(),
+        );
+        self.rooms.resize(scene.tree.depth + 1, F32s::splat(1.0));
+        self.weights
+            .resize(self.weights.len().max(scene.block.sites), F32s::ZERO);
         self.flow.begin(scene);
-        for (index, guide) in guides.iter().enumerate() {
+        for (index, guide) in tile.guides.iter().enumerate() {
             inputs.gather(scene.block, scene.block.certain(), guide, columns);
             self.flow.load(scene, columns);
-            for _ in 0..STEPS[index.min(1)] {
+            for _ in 0..if index == 0 { FIRST_STEPS } else { LATER_STEPS } {
                 self.flow.step(scene);
             }
             dispatch!(simd => {
                 // A slice's lines mustn't depend on which others are beside it.
                 let is_new = guide.repeats.load(simd).simd_eq(0.0);
-                let states = self.flow.rows.iter().zip(scene.fixed);
-                for ((extents, heaviest), (state, fixed)) in self.extents.iter_mut().zip(states) {
-                    if fixed.is_curved {
-                        weigh(simd, is_new, heaviest, state);
-                    }
-                    include(simd, is_new, &mut extents[0], &state.w);
-                    include(simd, is_new, &mut extents[1], &state.sent[0]);
-                    include(simd, is_new, &mut extents[2], &state.sent[1]);
-                }
-                for (extent, p) in self.powers.iter_mut().zip(&columns[2 * scene.block.sites..]) {
-                    include(simd, is_new, extent, p);
-                }
+                self.see(simd, scene, (is_new, tile.are_sectors.load(simd)), columns);
             });
         }
-        self.rows
-            .resize(self.rows.len().max(scene.rows.len()), Line::default());
-        self.ramps.clear();
-        self.bends.clear();
+        (self.rows).resize(self.rows.len().max(scene.rows.len()), Line::default());
         dispatch!(simd => self.draw(simd, scene));
+    }
+
+    /// Takes in one guide's flow. A line's distance from its curve costs a sector only where a point is near a limit.
+    #[inline(always)]
+    fn see<S: Simd>(
+        &mut self,
+        simd: S,
+        scene: Scene,
+        (is_new, is_sector): (mask32x16<S>, F32<S>),
+        columns: &[F32s],
+    ) {
+        let (zero, one) = (F32::splat(simd, 0.0), F32::splat(simd, 1.0));
+        let (counts, mut distances) = (is_new.select(one, zero), self.distances.iter_mut());
+        let rows = scene.rows.iter().zip(scene.fixed);
+        for ((row, fixed), (state, seen)) in rows.zip(self.flow.rows.iter().zip(&mut self.seen)) {
+            let (w, p, q) = (
+                state.w.load(simd),
+                state.sent[0].load(simd),
+                state.sent[1].load(simd),
+            );
+            for (range, own) in seen.ranges.iter_mut().zip([w, p, q]) {
+                let known = Span::load(simd, range);
+                let own = Span::new(
+                    is_new.select(own, known.low),
+                    is_new.select(own, known.high),
+                );
+                known.holding(own).store(range);
+            }
+            if !fixed.is_curved && scene.block.plants.is_empty() {
+                continue;
+            }
+            let loading = fused(p, p, q * q) / (w * row.most_current.powi(2));
+            if fixed.is_curved {
+                // Counting on a ramp lowers a current only where the other Q flows against it.
+                let opposed = (q * state.curves.load(simd)).simd_lt(0.0).select(q, zero);
+                let is_heavier = is_new & loading.simd_gt(seen.loading.load(simd));
+                seen.loading
+                    .store(is_heavier.select(loading, seen.loading.load(simd)));
+                seen.opposed
+                    .store(is_heavier.select(opposed, seen.opposed.load(simd)));
+            }
+            let room = at_least(one - loading, zero).min(voltage_room(row, w));
+            let room = room.min(self.rooms[row.depth - 1].load(simd));
+            self.rooms[row.depth].store(room);
+            if !fixed.ramps.is_empty() || row.site.is_some() {
+                let weight = counts / fused(room + (LEAST_ROOM - 1.0), is_sector, one);
+                for (ramp, known) in scene.given.ramps[fixed.ramps.clone()]
+                    .iter()
+                    .zip(&mut distances)
+                {
+                    measure(known, w, [ramp.foot, ramp.top], weight);
+                }
+                if let Some(site) = row.site {
+                    self.weights[site as usize].store(weight);
+                }
+            }
+        }
+        for ((plant, (_, bends)), p) in scene.plants().zip(&columns[2 * scene.block.sites..]) {
+            for (bend, known) in scene.given.bends[bends.clone()].iter().zip(&mut distances) {
+                measure(
+                    known,
+                    p.load(simd),
+                    bend.ends,
+                    self.weights[plant.site].load(simd),
+                );
+            }
+        }
     }
 
     #[inline(always)]
     fn draw<S: Simd>(&mut self, simd: S, scene: Scene) {
-        let rows = scene.rows.iter().zip(scene.fixed);
-        for ((row, fixed), (line, ([w, p, q], heaviest))) in
-            rows.zip(self.rows.iter_mut().zip(&self.extents))
-        {
-            let (w, p, q) = (both_ends(simd, w), both_ends(simd, p), both_ends(simd, q));
-            let per_square = F32::splat(simd, 1.0) / w.middle();
-            let (in_p, in_q) = (p.middle() * per_square, q.middle() * per_square);
+        let (zero, one) = (F32::splat(simd, 0.0), F32::splat(simd, 1.0));
+        for (row, (line, seen)) in scene.rows.iter().zip(self.rows.iter_mut().zip(&self.seen)) {
+            let [w, p, q] = &seen.ranges;
+            let w = both_ends(simd, w).middle();
+            let per_square = one / w;
+            let (in_p, in_q) = (
+                both_ends(simd, p).middle() * per_square,
+                both_ends(simd, q).middle() * per_square,
+            );
             line.tangent = [in_p.into(), in_q.into()];
             line.size
                 .store(fused(in_p, in_p, in_q * in_q).sqrt() * (1.0 + row.slack));
-            line.touch.store(w.middle());
-            let [none, one] = [F32::splat(simd, 0.0), F32::splat(simd, 1.0)];
-            let (square, opposed) = (
-                heaviest[0].load(simd).split(),
-                heaviest[1].load(simd).split(),
+            line.touch.store(w);
+            let (loading, opposed) = (
+                seen.loading.load(simd).split(),
+                seen.opposed.load(simd).split(),
             );
-            let opposed = square.0.simd_gt(square.1).select(opposed.0, opposed.1);
+            let opposed = loading.0.simd_gt(loading.1).select(opposed.0, opposed.1);
             let opposed = opposed.combine(opposed);
-            line.credits = [
-                opposed.simd_lt(0.0).select(one, none).into(),
-                opposed.simd_gt(0.0).select(one, none).into(),
-            ];
-            for ramp in &scene.given.ramps[fixed.ramps.clone()] {
-                self.ramps.push(shares(w, [ramp.foot, ramp.top]));
-            }
+            line.credits[0].store(opposed.simd_lt(0.0).select(one, zero));
+            line.credits[1].store(opposed.simd_gt(0.0).select(one, zero));
         }
-        for ((_, (_, bends)), p) in scene.plants().zip(&self.powers) {
-            for bend in &scene.given.bends[bends.clone()] {
-                let mut own = shares(both_ends(simd, p), bend.ends);
-                for (share, has_knee) in own.iter_mut().zip(bend.has_knees) {
-                    if !has_knee {
-                        *share = F32s::splat(1.0);
-                    }
-                }
-                self.bends.push(own);
+        let (of_ramps, of_bends) = self.distances.split_at(scene.ramps().len());
+        self.ramps.clear();
+        for (ramp, distances) in scene.ramps().iter().zip(of_ramps) {
+            self.ramps
+                .push(shares(simd, distances, ramp.top - ramp.foot));
+        }
+        self.bends.clear();
+        for (bend, distances) in scene.bends().iter().zip(of_bends) {
+            let mut own = shares(simd, distances, bend.ends[1] - bend.ends[0]);
+            for (share, _) in own.iter_mut().zip(bend.has_knees).filter(|it| !it.1) {
+                *share = F32s::splat(1.0);
             }
+            self.bends.push(own);
         }
     }
 }
 
 #[inline(always)]
-fn include<S: Simd>(simd: S, is_new: mask32x16<S>, extent: &mut Spans, value: &F32s) {
-    let (known, value) = (Span::load(simd, extent), value.load(simd));
-    let own = Span::new(
-        is_new.select(value, known.low),
-        is_new.select(value, known.high),
-    );
-    known.holding(own).store(extent);
+fn voltage_room<S: Simd>(row: &Row, w: F32<S>) -> F32<S> {
+    let apart = (w - row.limits[0]).min(-w + row.limits[1]);
+    apart.max(0.0) * VOLTAGE_ROOM.recip()
 }
 
-/// Counting on a ramp lowers a current only where the other Q flows against it, and raises it wherever the ramp is left behind.
 #[inline(always)]
-fn weigh<S: Simd>(simd: S, is_new: mask32x16<S>, heaviest: &mut Spans, state: &State) {
-    let (p, q) = (state.sent[0].load(simd), state.sent[1].load(simd));
-    let (square, known) = (
-        fused(p, p, q * q) / state.w.load(simd),
-        Span::load(simd, heaviest),
-    );
-    let opposed = (q * state.curves.load(simd))
-        .simd_lt(0.0)
-        .select(q, F32::splat(simd, 0.0));
-    let is_heavier = is_new & square.simd_gt(known.low);
-    Span::new(
-        is_heavier.select(square, known.low),
-        is_heavier.select(opposed, known.high),
-    )
-    .store(heaviest);
+fn measure<S: Simd>(known: &mut [Spans; 2], value: F32<S>, knees: [f32; 2], weight: F32<S>) {
+    for (range, knee) in known.iter_mut().zip(knees) {
+        let distance = (value - knee) * weight;
+        let own = Span::new(distance, distance);
+        Span::load(value.simd, range).holding(own).store(range);
+    }
 }
 
-/// The range over both lanes of each slice.
+/// The range over both lanes of each slice. Both get the same bits, even if one's flow isn't a number.
 #[inline(always)]
-fn both_ends<S: Simd>(simd: S, extent: &Spans) -> Span<S> {
-    let own = Span::load(simd, extent);
-    let both = own.holding(Span::new(
-        own.low.rotate_elements_left::<SLICES>(),
-        own.high.rotate_elements_left::<SLICES>(),
-    ));
-    // Both lanes must have the same bits, even if one's flow isn't a number.
-    let (low, high) = (both.low.split().0, both.high.split().0);
+fn both_ends<S: Simd>(simd: S, range: &Spans) -> Span<S> {
+    const { assert!(2 * SLICES == F32s::LANES) };
+    let (low, high) = (range[0].load(simd).split(), range[1].load(simd).split());
+    let (low, high) = (low.0.min(low.1), high.0.max(high.1));
     Span::new(low.combine(low), high.combine(high))
 }
 
-/// Each knee's line gets the slope of the chord across a `range`.
+/// Each knee's line gets the slope of the chord across its range of distances.
 #[inline(always)]
-fn shares<S: Simd>(range: Span<S>, [foot, top]: [f32; 2]) -> Spans {
-    let blur = BLUR * (top - foot);
-    let (on, off) = ((range.high - foot).max(0.0), (-range.low + foot).max(0.0));
-    let at_foot = within(on / (on + off + blur), [0.0, 1.0]);
-    let (on, off) = ((-range.low + top).max(0.0), (range.high - top).max(0.0));
+fn shares<S: Simd>(simd: S, [foot, top]: &[Spans; 2], width: f32) -> Spans {
+    let (foot, top, blur) = (both_ends(simd, foot), both_ends(simd, top), BLUR * width);
     [
-        at_foot.into(),
-        within(on / (on + off + blur), [0.0, 1.0]).into(),
+        within(foot.high / (foot.high - foot.low + blur), [0.0, 1.0]).into(),
+        within(-top.low / (top.high - top.low + blur), [0.0, 1.0]).into(),
     ]
 }

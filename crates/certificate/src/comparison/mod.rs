@@ -41,7 +41,7 @@ use grid::{Day, Period};
 
 use crate::physics::{CENTRE, Outputs, Proof, Unproven, VertexProof};
 use corners::Solved;
-use given::{Doubt, Fixed, Given};
+use given::{Bend, Doubt, Fixed, Given, Ramp};
 use inputs::Inputs;
 use limits::Judge;
 use lines::Lines;
@@ -89,6 +89,19 @@ impl<'a> Scene<'a> {
             rows: &tree.rows[block.rows.clone()],
             fixed: &given.rows[block.rows.clone()],
             top,
+        }
+    }
+
+    #[inline(always)]
+    fn ramps(self) -> &'a [Ramp] {
+        &self.given.ramps[self.fixed[0].ramps.start..self.fixed[self.fixed.len() - 1].ramps.end]
+    }
+
+    #[inline(always)]
+    fn bends(self) -> &'a [Bend] {
+        match &self.given.plants[self.block.plants.clone()] {
+            own @ [first, ..] => &self.given.bends[first.1.start..own[own.len() - 1].1.end],
+            [] => &[],
         }
     }
 

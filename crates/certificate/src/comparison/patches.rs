@@ -39,8 +39,8 @@ pub struct Group {
     bearable: f64,
 }
 
-pub struct Cutter<'a> {
-    scale: &'a Scale,
+pub struct Cutter {
+    scale: Scale,
     pub points: Vec<Point>,
     pub slices: u8,
     pub cuts: Vec<[u16; 2]>,
@@ -60,9 +60,9 @@ impl Piece {
     }
 }
 
-impl<'a> Cutter<'a> {
+impl Cutter {
     pub fn new(
-        scale: &'a Scale,
+        scale: Scale,
         points: Vec<Point>,
         triangles: &[[u8; 3]],
         rim: &[[usize; 2]],

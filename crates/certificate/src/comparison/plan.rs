@@ -31,6 +31,13 @@ pub struct Patch {
     pub rounds: u8,
 }
 
+impl Patch {
+    /// With no points.
+    fn slices(&self) -> impl Iterator<Item = Slice<'_>> {
+        Slice::all(self.slices, &self.guides, &[])
+    }
+}
+
 /// A witness after its pull.
 pub fn pulled(slot: usize, pull: f64) -> Blend {
     mixed([
@@ -65,7 +72,9 @@ impl Plan {
             let mut slots = it.guides.iter().flatten();
             !it.guides.is_empty() && slots.all(|it| usize::from(it.0) < witnesses)
         };
-        let slices = all().flat_map(|it| Slice::all(it.slices, &it.guides, &[]));
+        let (sectors, patches) = (self.sectors.iter(), self.patches.iter());
+        let slices = (sectors.flat_map(Patch::slices).map(Slice::of_sector))
+            .chain(patches.flat_map(Patch::slices));
         (all().all(is_whole)
             && all().map(|it| usize::from(it.slices)).sum::<usize>() <= MOST_SLICES)
             .then_some(())?;
@@ -117,7 +126,7 @@ impl Prover {
         for block in &tree.blocks {
             let scene = Scene::new(tree, &self.given, block, &tile.top);
             self.lines
-                .fit(scene, &self.inputs, &tile.guides, &mut self.columns);
+                .fit(scene, &self.inputs, &tile, &mut self.columns);
             ramps.extend_from_slice(&self.lines.ramps);
             for (lane, own) in all.iter_mut().enumerate() {
                 for (row, line) in scene.rows.iter().zip(&self.lines.rows) {

@@ -37,7 +37,7 @@ fn enclose(case: &Case, slice: Slice, rounds: usize, has_errors: bool) -> Option
     let mut all = vec![<[Found; 2]>::default(); slice.points.len()];
     for block in &tree.blocks {
         let scene = Scene::new(tree, given, block, &tile.top);
-        lines.fit(scene, inputs, &tile.guides, columns);
+        lines.fit(scene, inputs, &tile, columns);
         for (point, ends) in tile.points.iter().zip(&mut all) {
             inputs.gather(block, block.certain() + block.sites, point, columns);
             own.begin(scene, lines, columns, has_errors);
