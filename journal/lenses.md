@@ -35,6 +35,11 @@ A side now sags by at most its length, which gives 0.46 in 2,319 steps. Of 76 ar
 
 **The ladder.** A calm night with only Q has a thin set in 60 periods, and each took over 30 proofs to find its nudge and size. Trying the last period's first took the day from 2,068 proofs to 466.
 
+The hub alone now shows the proof's error first, so that no smaller nudge is tried. That took it to 398, and the area with rings from 714 to 422.
+
+**A centre that never has room.** On a rural grid, the usual centre failed in every period, at 100 ms each time, before one nearer the plan served. Starting with the last period's took the day from over 21 s to 11 s.
+Centres with a dispatch for each end of the band didn't mend it, and moved three other areas by −3 to +2%. They weren't kept.
+
 ## What is left
 
 - A lens has no rings between the lowest and the boundary, and the plan is no witness.

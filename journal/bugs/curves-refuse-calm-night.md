@@ -1,10 +1,11 @@
 # curves-refuse-calm-night
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model tester, on `28777fa1`.
 - **How it showed:** An area of 2,351 buses with 161 rooftops on the Q(U) curve was refused as too rigid on a night with no wind.
-- **Cause:** Not isolated. Its hub swings by 0.9 kVA, yet no set round it is proved even with a nudge of 43 kVA. Without the curves it is certified, so the gaps at their knees are the likely cause.
-- **Fix:** None yet. It needs a proof that has no gaps.
+- **Cause:** It has three loops, so its proof has gaps at the curves' knees. They add 85 kVA to the exchange's error, where a nudge may have 64. The last resort proved sets with some length in Q, but the search passed over each as too narrow for its nudge.
+- **Fix:** The largest such set is kept, and serves where the period would otherwise be refused.
 - **Tried:** A hub at the plan, and the walls of the hull. Neither changed it.
-- **Test:** None in the project: smaller cuts of that network don't show it.
+- **Cost:** Its set is small, and has the largest tolerance. It needs the last resort, so its periods are not kept for the next cycle. A proof by comparison networks for rings would mend both.
+- **Test:** `a_set_that_is_narrow_for_its_nudge_is_better_than_a_refusal` in `crates/summariser/tests/summaries/lenses.rs`.

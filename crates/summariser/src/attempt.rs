@@ -53,7 +53,17 @@ pub struct Drafts<'a> {
     /// The most that one period may need, unless its own share is more.
     most_use: f64,
     pub strain: Strain,
-    pub precedent: Option<thin::Precedent>,
+    pub lessons: Lessons,
+}
+
+/// What the last period with curves needed. Their proofs are slow to fail, so the next starts with that.
+#[derive(Clone, Copy, Default)]
+pub struct Lessons {
+    pub nudge: Option<thin::Precedent>,
+    /// How many steps a lens was widened by.
+    pub widening: usize,
+    /// Its place among the [other centres](Run::other_centres), from the last.
+    centre: Option<usize>,
 }
 
 /// A period that is ready for the checker to bound.
@@ -130,7 +140,7 @@ impl<'a> Attempts<'a> {
             spare_use: SPARE_USE,
             most_use: MOST_STANDING_USE,
             strain: Strain::Ordinary,
-            precedent: None,
+            lessons: Lessons::default(),
         };
         let thin = Thin::new(run, frames);
         Self { drafts, thin }
@@ -154,22 +164,30 @@ impl<'a> Attempts<'a> {
         traced: &Sketch,
         learn: Learn,
     ) -> Result<Attempt, Error> {
-        let mut outcome = self.drafts.attempt(scribe, traced, learn);
-        let mut traced = Cow::Borrowed(traced);
+        let (run, mut traced) = (self.drafts.run, Cow::Borrowed(traced));
+        let learnt = self.drafts.lessons.centre;
+        if let Some(centre) =
+            learnt.and_then(|it| run.other_centres(scribe).into_iter().nth_back(it))
+        {
+            traced.to_mut().centre = centre;
+        }
+        let mut outcome = thin::widened(&mut self.drafts, scribe, &traced, learn);
         // The tracer's slack is an estimate, so its centre may have no room where another has.
         if matches!(outcome, Err(Setback::Rejected(_))) {
-            let run = self.drafts.run;
+            self.drafts.lessons.centre = None;
             let others = run.other_centres(scribe);
             let (first, mut roomy) = (traced.centre.clone(), None);
             // A larger sketch takes more of a centre's room, so each is tried with all of it.
-            for other in others {
+            for (place, other) in others.into_iter().rev().enumerate().rev() {
                 if matches!(outcome, Err(Setback::Rejected(_)))
                     && other.witness != first.witness
                     && self.drafts.has_room(scribe, &other)
                 {
                     roomy.get_or_insert_with(|| other.clone());
                     traced.to_mut().centre = other;
-                    outcome = self.drafts.attempt(scribe, &traced, learn);
+                    outcome = thin::widened(&mut self.drafts, scribe, &traced, learn);
+                    let has_served = outcome.is_ok() && scribe.stage.figures().has_ramps();
+                    self.drafts.lessons.centre = has_served.then_some(place);
                 }
             }
             if matches!(outcome, Err(Setback::Rejected(_))) {
@@ -178,10 +196,14 @@ impl<'a> Attempts<'a> {
         }
         let traced = &*traced;
         // A slender set that needed a tolerance before would again, however it is cut.
-        if !self.drafts.precedent.is_some_and(|it| it.has_tolerance()) {
+        if !self
+            .drafts
+            .lessons
+            .nudge
+            .is_some_and(|it| it.has_tolerance())
+        {
             outcome = crescent::mend(&mut self.drafts, scribe, traced, outcome);
         }
-        outcome = thin::widen(&mut self.drafts, scribe, traced, outcome);
         for step in 1..=MOST_SHRINKS {
             if matches!(outcome, Ok(_) | Err(Setback::Thin)) {
                 break;
@@ -194,7 +216,7 @@ impl<'a> Attempts<'a> {
         if let Ok(attempt) = outcome
             && attempt.width > LEAST_WIDTH * FREE_NUDGE_MVA
         {
-            self.drafts.precedent = None;
+            self.drafts.lessons.nudge = None;
             return Ok(attempt);
         }
         let last = MOST_STANDING_USE.max(LAST_STANDING_USE / self.drafts.run.day.periods as f64);

@@ -9,7 +9,7 @@ use grid::Complex;
 use tracer::{Goal, Status, Task};
 
 use crate::across::Across;
-use crate::attempt::{Attempt, Drafts, Setback};
+use crate::attempt::{Attempt, Drafts, Learn, Setback};
 use crate::hub::{Hub, Hubs};
 use crate::point::Scribe;
 use crate::sketch::Sketch;
@@ -33,10 +33,15 @@ const ENOUGH_LENGTH: f64 = 0.9;
 /// Later hubs need more energy, so the first that leaves this share of the last one's room will do.
 const MOST_OF_THE_ROOM: f64 = 0.6;
 /// The shares of the largest nudge by which a lens is widened, in turn.
-const WIDENINGS: [f64; 2] = [0.4, 1.0];
+const WIDENINGS: [f64; 3] = [0.0, 0.4, 1.0];
+/// A period starts with the last one's. Once in this many it starts with the one before that.
+const EASING_STRIDE: usize = 3;
 /// A precedent serves while the swing is within this factor of its own, and a set keeps this share of what it did.
 const LIKE_SWING: f64 = 1.5;
 const LIKE_LENGTH: f64 = 0.85;
+/// The first nudge is this many times the error of a hub alone, which is known to this share of the largest nudge.
+const ROOM_FOR_ERROR: f64 = 1.3;
+const HUB_DOUBT: f64 = 0.1;
 /// Keeps a nudge within its limit when it is rounded.
 const ROUNDED: f64 = 0.999;
 
@@ -46,6 +51,7 @@ pub struct Precedent {
     nudge: f64,
     rung: i32,
     swing: f64,
+    width: f64,
     /// The share of its sketch's length that it kept.
     kept: f64,
 }
@@ -134,10 +140,11 @@ impl<'a> Thin<'a> {
             let swings = [it.swing, swing].map(|it| it.max(FREE_NUDGE_MVA / ROOM_FOR_SWING));
             swings[0].max(swings[1]) < LIKE_SWING * swings[0].min(swings[1]) && it.rung < LAST_RUNG
         };
-        if let Some(last) = drafts.precedent.filter(is_like) {
+        if let Some(last) = drafts.lessons.nudge.filter(is_like) {
             let sketch = nudged(scribe, traced, hub_for(last.nudge), last.nudge, last.rung);
             if let Ok(mut attempt) = drafts.attempt(scribe, &sketch, &mut |_, _| ())
-                && attempt.width > LEAST_WIDTH * (last.nudge - swing).max(0.0)
+                && attempt.width
+                    > LIKE_LENGTH * last.width.min(LEAST_WIDTH * (last.nudge - swing).max(0.0))
                 && attempt.length > LIKE_LENGTH * last.kept * span
             {
                 attempt.is_nudged = true;
@@ -145,6 +152,20 @@ impl<'a> Thin<'a> {
             }
         }
         let mut best: Option<(f64, i32, f64, Attempt)> = None;
+        // The largest set that was too narrow for its nudge. It is still better than a refusal.
+        let mut narrow: Option<(i32, f64, Attempt)> = None;
+        // Curves can add more to a proof's own error than the hub swings. The hub alone shows how much, and no smaller nudge will do.
+        if scribe.stage.figures().has_ramps() && swing < most {
+            let alone = nudged(scribe, traced, steadiest, most, LAST_RUNG);
+            let attempt = drafts.attempt(scribe, &alone, &mut |_, _| ()).ok();
+            let error = attempt
+                .as_ref()
+                .map_or(most, |it| most - it.length / 2.0 - HUB_DOUBT * most);
+            if error > nudge {
+                nudge = (ROOM_FOR_ERROR * error).min(most);
+                best = attempt.map(|it| (f64::MIN, LAST_RUNG, most, it));
+            }
+        }
         loop {
             let hub = hub_for(nudge);
             let lowest = match nudge < FREE_NUDGE_MVA || nudge >= most {
@@ -166,8 +187,18 @@ impl<'a> Thin<'a> {
                 let is_fair = |it: &Attempt| it.width > least_width && it.length > least_length;
                 Ok(match drafts.attempt(scribe, &sketch, &mut |_, _| ()) {
                     Ok(attempt) if is_fair(&attempt) || rung == LAST_RUNG => Some(attempt),
+                    Ok(attempt) => {
+                        let is_better = narrow.as_ref().is_none_or(|it| attempt.area > it.2.area);
+                        if is_better && attempt.width > LEAST_WIDTH * FREE_NUDGE_MVA {
+                            narrow = Some((rung, nudge, attempt));
+                        }
+                        None
+                    }
                     Err(Setback::Rejected(cause))
-                        if rung == LAST_RUNG && nudge >= most && best.is_none() =>
+                        if rung == LAST_RUNG
+                            && nudge >= most
+                            && best.is_none()
+                            && narrow.is_none() =>
                     {
                         return Err(cause.into());
                     }
@@ -181,18 +212,24 @@ impl<'a> Thin<'a> {
             {
                 best = Some((worth(attempt.length, nudge), rung, nudge, attempt));
             }
+            if nudge >= most && best.is_none() {
+                best = narrow
+                    .take()
+                    .map(|(rung, nudge, it)| (f64::MIN, rung, nudge, it));
+            }
             let next = (2.0 * nudge).max(ROOM_FOR_SWING * swing).min(most);
             // Only a swing may buy length with a tolerance: rounding alone must keep its own small.
             let is_last = nudge >= most || nudge < FREE_NUDGE_MVA || is_steady;
             if let Some((_, rung, nudge, mut attempt)) =
-                best.take_if(|it| is_last || it.0 >= worth(enough, next))
+                best.take_if(|it| it.2 <= nudge && (is_last || it.0 >= worth(enough, next)))
             {
                 (self.rung, attempt.is_nudged) = (rung, true);
                 let kept = attempt.length / span;
-                drafts.precedent = (scribe.stage.figures().has_ramps()).then_some(Precedent {
+                drafts.lessons.nudge = (scribe.stage.figures().has_ramps()).then_some(Precedent {
                     nudge,
                     rung,
                     swing,
+                    width: attempt.width,
                     kept,
                 });
                 return Ok(attempt);
@@ -206,27 +243,32 @@ impl<'a> Thin<'a> {
     }
 }
 
-/// Nudges the sides of a lens apart, if its own `outcome` needs too much energy to keep them from crossing.
+/// Proves a sketch as it stands. But the sides of a lens are nudged apart, if keeping them from crossing needs too much energy.
 /// Shrinking it would not help, since its swing is everywhere about the same.
-pub fn widen(
+pub fn widened(
     drafts: &mut Drafts,
     scribe: &mut Scribe,
     sketch: &Sketch,
-    outcome: Result<Attempt, Setback>,
+    learn: Learn,
 ) -> Result<Attempt, Setback> {
-    if !(sketch.is_lens() && matches!(outcome, Err(Setback::Thin | Setback::Strained))) {
-        return outcome;
+    if !sketch.is_lens() {
+        return drafts.attempt(scribe, sketch, learn);
     }
     let most = ROUNDED * drafts.run.checker.most_nudge_mva();
-    for share in WIDENINGS {
+    let eases = scribe.stage.period().is_multiple_of(EASING_STRIDE);
+    let mut outcome = Err(Setback::Thin);
+    for place in drafts.lessons.widening.saturating_sub(eases.into())..WIDENINGS.len() {
         let mut wider = sketch.clone();
-        for point in &mut wider.points {
-            point.witness.nudge[1] = (share * most).copysign(point.aside) as f32;
+        for point in wider.points.iter_mut().filter(|_| place > 0) {
+            point.witness.nudge[1] = (WIDENINGS[place] * most).copysign(point.aside) as f32;
         }
-        if let Ok(mut attempt) = drafts.attempt(scribe, &wider, &mut |_, _| ()) {
-            attempt.is_nudged = true;
-            return Ok(attempt);
+        outcome = drafts.attempt(scribe, &wider, learn);
+        match &mut outcome {
+            Ok(attempt) => (attempt.is_nudged, drafts.lessons.widening) = (place > 0, place),
+            Err(Setback::Rejected(_)) => {}
+            Err(_) => continue,
         }
+        break;
     }
     outcome
 }

@@ -18,7 +18,7 @@ use tracer::Calibration;
 
 use crate::across::Across;
 use crate::allowances::Levels;
-use crate::attempt::{Attempt, Attempts, Prices, SPARE_USE};
+use crate::attempt::{Attempt, Attempts, Lessons, Prices, SPARE_USE};
 use crate::centres::Centre;
 use crate::last_resort::or_refusal;
 use crate::layout::{Layout, Outline, Pace};
@@ -27,7 +27,6 @@ use crate::point::Scribe;
 use crate::poles::{self, Key};
 use crate::sketch::Sketch;
 use crate::strain::Strain;
-use crate::thin::Precedent;
 use crate::{Error, Run};
 use contest::Contest;
 use probing::learn;
@@ -184,7 +183,7 @@ struct Stance {
     layout: Layout,
     contest: Contest,
     lens: Option<Box<lens::Lens>>,
-    precedent: Option<Precedent>,
+    lessons: Lessons,
     calibration: Calibration,
     usual: Option<Usual>,
     centre: Centre,
@@ -207,7 +206,7 @@ impl Stance {
             layout: Layout::new(job.levels[0].len(), job.tolerance),
             contest: Contest::default(),
             lens: None,
-            precedent: None,
+            lessons: Lessons::default(),
             calibration: (job.endings.iter().flatten().next())
                 .map(|it| it.calibration.clone())
                 .unwrap_or_default(),
@@ -277,7 +276,7 @@ impl<'a> Walker<'a> {
         let (run, period) = (self.job.run, self.leg.steps[self.leg.next].0);
         (*self.attempts.spare_use(), self.attempts.drafts.strain) =
             (spare_use, self.leg.stance.strain);
-        self.attempts.drafts.precedent = self.leg.stance.precedent;
+        self.attempts.drafts.lessons = self.leg.stance.lessons;
         self.across.tracer.calibrate(&self.leg.stance.calibration);
         let key = self.key()?;
         // Across a gap in the open periods, the last run's layout is the better start.
@@ -297,7 +296,7 @@ impl<'a> Walker<'a> {
             }
             outcome => outcome,
         }?;
-        self.leg.stance.precedent = self.attempts.drafts.precedent;
+        self.leg.stance.lessons = self.attempts.drafts.lessons;
         let (finds_weakness, stance) = (self.finds_weakness(&attempt), &mut self.leg.stance);
         if finds_weakness {
             (stance.strain, stance.last) = (Strain::Weak, Some(period));

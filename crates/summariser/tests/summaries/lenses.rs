@@ -69,3 +69,20 @@ fn a_set_does_not_shrink_as_the_same_period_repeats() {
     let most = areas.iter().copied().fold(0.0, f64::max);
     assert!(areas.iter().all(|&it| it > 0.7 * most), "{areas:?}");
 }
+
+/// Only Q is free, and a ring's proof has a gap at the curve's knee that takes most of the largest nudge.
+#[test]
+fn a_set_that_is_narrow_for_its_nudge_is_better_than_a_refusal() {
+    let buses =
+        String::from_iter((2..4).map(|bus| format!("{bus} 1 1 0.2 0 0 1 1 0 20 1 1.1 0.9;\n")));
+    let branches =
+        ["1 2", "2 3", "1 3"].map(|ends| format!("{ends} 0.02 0.03 0 0 0 0 0 0 1 -360 360;\n"));
+    let devices = "a,2,solar,0,,,,0.98:0 1.02:0 1.06:-0.27\nb,3,solar,0,1,,,\n";
+    let day = day(
+        "interface_voltage_pu = [1.01, 1.03]",
+        [&buses, &branches.concat()],
+        devices,
+        1,
+    );
+    assert_safe(&day, &full(&day).unwrap(), 3);
+}
