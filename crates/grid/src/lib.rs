@@ -51,6 +51,7 @@ pub use area::{
 };
 pub use batch::BusLoads;
 pub use circuit::StatedRegulator;
+pub use comparison::{Ladder, Opened};
 pub use curve::Curve;
 use curve::Law;
 pub use day::{Day, Flexible, Period};

@@ -80,6 +80,8 @@ pub struct Attempt {
     pub off_plan: f64,
     /// Whether its set had no inside of its own.
     pub is_nudged: bool,
+    /// Whether it compared Q(U) curves, which takes several times as long as all its period's other work.
+    pub is_dear: bool,
     /// The standing use that it needs beyond its own share.
     pub spare_use: f64,
 }
@@ -220,16 +222,17 @@ impl<'a> Attempts<'a> {
             return Ok(attempt);
         }
         let last = MOST_STANDING_USE.max(LAST_STANDING_USE / self.drafts.run.day.periods as f64);
-        match self.thin.prove(&mut self.drafts, scribe, traced) {
-            // Spending more of the day's energy than planned is better than having no summary.
-            Err(Error::TooRigid { .. })
-                if self.drafts.spare_use.min(self.drafts.most_use) < last =>
-            {
-                (self.drafts.spare_use, self.drafts.most_use) = (last, last);
-                self.prove(scribe, traced, learn)
+        let may_spend = self.drafts.spare_use.min(self.drafts.most_use) < last;
+        // A lens swings about as much everywhere, so shrinking it would leave a speck at best.
+        if !may_spend || !traced.is_lens() {
+            match self.thin.prove(&mut self.drafts, scribe, traced) {
+                Err(Error::TooRigid { .. }) if may_spend => {}
+                outcome => return outcome,
             }
-            outcome => outcome,
         }
+        // Spending more of the day's energy than planned is better than having no summary.
+        (self.drafts.spare_use, self.drafts.most_use) = (last, last);
+        self.prove(scribe, traced, learn)
     }
 }
 
@@ -307,6 +310,7 @@ impl Drafts<'_> {
         }
         let planned = self.run.checker.planned(period);
         Ok(Attempt {
+            is_dear: !triangulation.has_edges() && scribe.stage.figures().has_ramps(),
             proven,
             facets,
             area: left.area(),

@@ -155,7 +155,8 @@ impl<'a> Thin<'a> {
         // The largest set that was too narrow for its nudge. It is still better than a refusal.
         let mut narrow: Option<(i32, f64, Attempt)> = None;
         // Curves can add more to a proof's own error than the hub swings. The hub alone shows how much, and no smaller nudge will do.
-        if scribe.stage.figures().has_ramps() && swing < most {
+        let is_slow = scribe.stage.figures().has_ramps();
+        if is_slow && swing < most {
             let alone = nudged(scribe, traced, steadiest, most, LAST_RUNG);
             let attempt = drafts.attempt(scribe, &alone, &mut |_, _| ()).ok();
             let error = attempt
@@ -205,7 +206,7 @@ impl<'a> Thin<'a> {
                     _ => None,
                 })
             };
-            if let Some((rung, attempt)) = climb(self.rung, lowest, on_rung)?
+            if let Some((rung, attempt)) = climb([self.rung, lowest], is_slow, on_rung)?
                 && best
                     .as_ref()
                     .is_none_or(|it| worth(attempt.length, nudge) > it.0)
@@ -257,10 +258,11 @@ pub fn widened(
     let most = ROUNDED * drafts.run.checker.most_nudge_mva();
     let eases = scribe.stage.period().is_multiple_of(EASING_STRIDE);
     let mut outcome = Err(Setback::Thin);
-    for place in drafts.lessons.widening.saturating_sub(eases.into())..WIDENINGS.len() {
+    let first = drafts.lessons.widening.saturating_sub(eases.into());
+    for (place, share) in WIDENINGS.into_iter().enumerate().skip(first) {
         let mut wider = sketch.clone();
         for point in wider.points.iter_mut().filter(|_| place > 0) {
-            point.witness.nudge[1] = (WIDENINGS[place] * most).copysign(point.aside) as f32;
+            point.witness.nudge[1] = (share * most).copysign(point.aside) as f32;
         }
         outcome = drafts.attempt(scribe, &wider, learn);
         match &mut outcome {
@@ -274,10 +276,10 @@ pub fn widened(
 }
 
 /// Climbs from `start` to the rung, down to `lowest`, with the best set. Area alone would favour
-/// short ones, so the merit is the area times the length.
+/// short ones, so the merit is the area times the length. Where each proof `is_slow`, its steps down double until it has a set.
 fn climb(
-    start: i32,
-    lowest: i32,
+    [start, lowest]: [i32; 2],
+    is_slow: bool,
     mut on_rung: impl FnMut(i32) -> Result<Option<Attempt>, Error>,
 ) -> Result<Option<(i32, Attempt)>, Error> {
     let merit = |attempt: &Attempt| attempt.area * attempt.area / attempt.width;
@@ -287,6 +289,9 @@ fn climb(
         // Upwards it stops at the first that gains nothing, and downwards once it has any.
         let is_near = match &best {
             Some((best, _)) => (rung - best).abs() == 1,
+            None if is_slow && (start + 1..lowest).contains(&rung) => {
+                (rung - start).count_ones() == 1
+            }
             None => rung >= start - 1,
         };
         if is_near

@@ -59,6 +59,10 @@ const RETRYING: Pace = Pace {
 const STRIDE: usize = 4;
 /// A street grid's periods differ more by themselves, so one may lose this many times as much before it is tried again.
 const MESHED_EASE: f64 = 2.0;
+/// The same where a try is [dear](Attempt::is_dear). Those double a day's time for a percent of its area: see `journal/comparison-prover.md`.
+const DEAR_EASE: f64 = 12.0;
+/// A dear set that is this narrow for its length gets no further try, since what it keeps is a matter of chance.
+const SLENDER: f64 = 0.02;
 /// A bus of a loop costs as much as this many more of a tree.
 const CORE_EFFORT: usize = 2;
 /// Reserves that serve well are calibrated again once in this many periods.
@@ -420,6 +424,8 @@ impl<'a> Walker<'a> {
         let tolerance = tolerance
             * if self.job.is_meshed() {
                 MESHED_EASE
+            } else if best.is_dear && !is_first {
+                DEAR_EASE
             } else {
                 1.0
             };
@@ -430,6 +436,7 @@ impl<'a> Walker<'a> {
         }
         while tries.is_another_due()
             && !best.is_nudged
+            && !(best.is_dear && best.width < SLENDER * best.length)
             && self.leg.stance.lens.is_none()
             && self.leg.stance.retries > 0
         {

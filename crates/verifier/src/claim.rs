@@ -67,9 +67,9 @@ pub struct Patch {
 /// The straight lines that stand in for what bends the wrong way. Any within their ranges are sound.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Lines {
-    /// By bus: the g of the loss on the way to its parent. It is a power that the bus sends, over its own squared voltage.
+    /// By bus, and then by [opening](grid::Opened): the g of the loss on the way to its parent. It is a power that the bus sends, over its own squared voltage.
     pub tangents: Vec<Complex>,
-    /// By bus, from 0 to 1: the credit in the least Q that it sends, and in the greatest.
+    /// The same, from 0 to 1: the credit in the least Q that it sends, and in the greatest.
     pub credits: Vec<[f64; 2]>,
     /// By response: the voltage τ at which its root's tangent touches. It is positive.
     pub touches: Vec<f64>,

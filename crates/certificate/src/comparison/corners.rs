@@ -24,6 +24,8 @@ pub struct Solved {
     pub error_mva: f64,
     /// For each knee: how far beyond it the blend is, as the Q that its ramp would make of that.
     pub beyond: [Vec<f32>; 2],
+    /// What [`Fit::Extremes`](super::inputs::Fit) would leave out of the curves' Q at the other end of the band, in Mvar.
+    pub crossed: f64,
 }
 
 impl Prover {
@@ -51,7 +53,9 @@ impl Prover {
                     }
                 }
                 let knees = knees(scene, &flow.rows, &self.columns);
+                let crossed = crossed(scene, &flow.rows);
                 for (place, own) in solved.iter_mut().enumerate() {
+                    own.crossed += base * f64::from(crossed[place]);
                     for (end, lane) in [place, place + SLICES].into_iter().enumerate() {
                         let sent = Complex::new(sent[0].0[lane].into(), sent[1].0[lane].into());
                         let [of_step, of_size] =
@@ -81,6 +85,22 @@ fn size(scene: Scene, columns: &[F32s]) -> f32 {
     (outputs.chain(fixed).chain(ramps.map(|it| it.drop)))
         .map(f32::abs)
         .sum()
+}
+
+/// [`Solved::crossed`] for a block, per unit.
+fn crossed(scene: Scene, states: &[State]) -> [f32; SLICES] {
+    let mut sums = [0.0; SLICES];
+    for (fixed, state) in scene.fixed.iter().zip(states) {
+        let (low, high) = state.w.0.split_at(SLICES);
+        for ramp in &scene.given.ramps[fixed.ramps.clone()] {
+            for ((sum, low), high) in sums.iter_mut().zip(low).zip(high) {
+                let of_foot = (high - ramp.foot).max(0.0) * f32::from(*low < ramp.foot);
+                let of_top = (ramp.top - low).max(0.0) * f32::from(*high > ramp.top);
+                *sum += (of_foot + of_top) * ramp.drop * ramp.steepness;
+            }
+        }
+    }
+    sums
 }
 
 /// [`Solved::beyond`] for a block, in lanes.

@@ -41,6 +41,7 @@ impl Prover {
             exchange: corner.exchange,
             share: corner.share,
             nudge: nudges[slot],
+            crossed: self.solved[slot].crossed,
             beyond,
         };
         let corners = triangulation.corners.iter().zip(passed_knees(&self.solved));
@@ -54,7 +55,7 @@ impl Prover {
             let mut cutter = Cutter::new(scale, points.clone(), &triangulation.triangles, &rim);
             cutter.cut();
             let groups = cutter.groups();
-            let excess = (groups.len() * usize::from(cutter.slices)) as f64 / MOST_SLICES as f64;
+            let excess = (groups.len() * usize::from(cutter.slicing.0)) as f64 / MOST_SLICES as f64;
             let factor = excess.sqrt().max(LEAST_LOOSENING).min(loosening_left);
             if excess <= 1.0 || factor <= 1.0 {
                 break (cutter, groups);
@@ -78,7 +79,8 @@ impl Prover {
                 .iter()
                 .map(|&it| points[it].blend.clone())
                 .collect(),
-            slices: cutter.slices,
+            slices: cutter.slicing.0,
+            fit: cutter.slicing.1,
             rounds,
         };
         let patches = Vec::from_iter(groups.iter().map(patch));
@@ -134,7 +136,7 @@ impl Prover {
         let blends = |own: &Vec<&Point>| Vec::from_iter(own.iter().map(|it| it.blend.clone()));
         let (blends, mut slices) = (Vec::from_iter(members.iter().map(blends)), Vec::new());
         for (index, (patch, points)) in patches.iter().zip(&blends).enumerate() {
-            let own = Slice::all(patch.slices, &patch.guides, points);
+            let own = patch.slices(points);
             slices.extend(own.map(|slice| (index, patch.rounds, slice)));
         }
         // A tile takes as long as its largest slice.

@@ -4,6 +4,7 @@ use grid::Complex;
 use grid::lanes::{F32, F32s, dispatch, prelude::*};
 
 use super::corners::Solved;
+use super::inputs::Fit;
 use super::plan::{Blend, mixed};
 use super::span::{LANES, Span};
 use crate::polygon::{Polygon, dot};
@@ -25,6 +26,7 @@ pub struct Point {
     pub nudge: Complex,
     /// [`Solved::beyond`], for the knees that some witnesses lie either side of.
     pub beyond: [Vec<F32s>; 2],
+    pub crossed: f64,
 }
 
 impl Point {
@@ -36,6 +38,7 @@ impl Point {
             blend: mixed([(&self.blend, 0.5), (&other.blend, 0.5)]),
             exchange: [0, 1].map(|end| (self.exchange[end] + other.exchange[end]) / 2.0),
             share: self.share.midpoint(other.share),
+            crossed: self.crossed.midpoint(other.crossed),
             nudge: (self.nudge + other.nudge) / 2.0,
             beyond: [0, 1].map(|end| {
                 self.beyond[end]
@@ -109,11 +112,13 @@ impl Scale {
     }
 
     /// That of lines which suit some points in each of so many slices, as a share of what is allowed.
-    pub fn gap(&self, points: &[Point], own: &[usize], slices: u8) -> f64 {
+    pub fn gap(&self, points: &[Point], own: &[usize], (slices, fit): (u8, Fit)) -> f64 {
         let (mut of_knees, mut square) = (0.0_f32, 0.0_f64);
         dispatch!(simd => {
-            for slice in 0..slices {
-                let shares = [slice, slice + 1].map(|it| f32::from(it) / f32::from(slices));
+            // Lines for the extremes suit one end at a time.
+            let width = u8::from(fit != Fit::Extremes);
+            for slice in 0..=slices - width {
+                let shares = [slice, slice + width].map(|it| f32::from(it) / f32::from(slices));
                 let mut sum = F32::splat(simd, 0.0);
                 for index in 0..points[own[0]].beyond[0].len() {
                     let mut range = Span::splat(simd, [0.0; 2]);
@@ -134,8 +139,19 @@ impl Scale {
                     square.max((points[one].exchange[0] - points[other].exchange[0]).norm_sqr());
             }
         }
-        let gap = self.losses * (square / 4.0)
+        let mut gap = self.losses * (square / 4.0)
             + Complex::new(INTO_P, 1.0) * (self.base_mva * f64::from(of_knees));
+        if fit == Fit::Extremes {
+            // The other end can bear what the exchange swings.
+            let lost = |it: &Point| {
+                let swing = (it.exchange[1] - it.exchange[0]).im.max(0.0);
+                Complex::new(INTO_P * it.crossed, (it.crossed - swing).max(0.0))
+            };
+            let each = own.iter().map(|&it| lost(&points[it]) / f64::from(slices));
+            gap += each.fold(Complex::ZERO, |most, it| {
+                Complex::new(most.re.max(it.re), most.im.max(it.im))
+            });
+        }
         (gap.re / self.allowed.re).max(gap.im / self.allowed.im)
     }
 }

@@ -31,11 +31,14 @@ pub struct Fixed {
     /// P and Q for each unit of W, and of its root.
     pub per_square: [f32; 2],
     pub per_voltage: [f32; 2],
-    /// The sum of the errors' discs at it and below it.
+    /// The disc that errors add to its flow. In a mesh, they also move its u by up to the wobble.
     pub radius: f32,
+    pub wobble: f32,
     pub ramps: Range<usize>,
-    /// Whether it or any bus below it has a ramp.
+    /// Whether it or any bus below it has a ramp. In a mesh, only its laterals are below it.
     pub is_curved: bool,
+    /// Whether any of [its other children](super::tree::Row::has_others) is.
+    pub are_others_curved: bool,
 }
 
 /// All that a bus's curves take off its Q between two voltages.
@@ -118,9 +121,10 @@ impl Given {
             });
         }
         // By depth: the radii and the drops below.
-        let mut sums = vec![[0.0; 2]; tree.depth + 1];
+        let (mut sums, mut others) = (vec![[0.0; 2]; tree.depth + 1], vec![false; tree.depth + 1]);
         for (index, (row, fixed)) in tree.rows.iter().zip(&mut self.rows).enumerate().rev() {
-            let (mut own, mut per_square) = (period.fixed[row.bus], row.shunt);
+            let mut own = period.fixed.get(row.place).copied().unwrap_or_default();
+            let mut per_square = row.shunt;
             let (mut per_voltage, mut size) = (Complex::ZERO, sizes[index] + own.l1_norm());
             if let Some((it, _)) = responses[index] {
                 own += it.base - it.per_voltage - it.per_square;
@@ -128,12 +132,12 @@ impl Given {
                 per_voltage = it.per_voltage / row.scale.sqrt();
                 size += it.base.l1_norm() + it.per_voltage.l1_norm() + it.per_square.l1_norm();
             }
-            let doubt = Doubt::of(period, &period.firm_shortfall, row.bus);
+            let doubt = Doubt::of(period, &period.firm_shortfall, row.place);
             let [mut radius, mut drop] = std::mem::take(&mut sums[row.depth]);
             let ramps = self.ramps[fixed.ramps.clone()].iter();
             let own_drop: f64 = ramps.map(|it| f64::from(it.drop)).sum();
             (radius, drop) = (radius + doubt.radius, drop + own_drop);
-            let above = &mut sums[row.depth - 1];
+            let above = &mut sums[row.above];
             *above = [above[0] + radius, above[1] + drop];
             size += row.shunt.l1_norm() * f64::from(row.limits[1]);
             // Ramps' bounds may cancel in a sum, whose rounding then doesn't show in its size.
@@ -149,6 +153,17 @@ impl Given {
                 [per_square, per_voltage].map(|it| [it.re as f32, it.im as f32]);
             fixed.radius = (radius * (1.0 + f64::from(row.slack))) as f32;
             fixed.is_curved = drop > 0.0;
+            fixed.are_others_curved = std::mem::take(&mut others[row.depth]);
+            others[row.above] |= fixed.is_curved && !row.is_next;
+        }
+        for (mesh, first) in tree.meshes() {
+            let rows = &mut self.rows[first..];
+            let own = Vec::from_iter(mesh.members.iter().map(|it| f64::from(rows[it.row].radius)));
+            let [radii, wobbles] = mesh.discs.each_ref().map(|it| it.sizes(&own));
+            for ((member, radius), wobble) in mesh.members.iter().zip(radii).zip(wobbles) {
+                let fixed = &mut rows[member.row];
+                [fixed.radius, fixed.wobble] = [radius, wobble].map(|it| it as f32);
+            }
         }
         Some(())
     }

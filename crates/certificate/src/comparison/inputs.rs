@@ -5,6 +5,7 @@ use std::array::from_fn;
 use grid::lanes::{F32, F32s, dispatch, prelude::*, transposed};
 use grid::{Day, Period};
 use num_complex::Complex32;
+use serde::{Deserialize, Serialize};
 
 use super::plan::Blend;
 use super::span::{LANES, Spans, outward};
@@ -31,7 +32,18 @@ pub struct Slice<'a> {
     /// The blends that the lines are to suit.
     pub guides: &'a [Blend],
     pub points: &'a [Blend],
-    pub is_sector: bool,
+    pub fit: Fit,
+}
+
+/// What a slice's lines of the knees are to suit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fit {
+    /// Each guide at both ends alike.
+    Even,
+    /// The guides that are near a limit.
+    Limits,
+    /// The low end for a ramp's foot, and the high end for its top. With one dispatch, those ends have the extremes of Q.
+    Extremes,
 }
 
 /// One blend in each lane, as places among the inputs and their weights.
@@ -45,8 +57,10 @@ pub struct Batch {
 pub struct Tile {
     /// The interface's W.
     pub top: Spans,
-    /// 1 in each sector's lanes, and otherwise 0.
-    pub are_sectors: F32s,
+    /// 1 in each lane that suits the limits, and otherwise 0.
+    pub suits_limits: F32s,
+    /// The same for the lanes that count at a ramp's foot, and at its top.
+    pub suits_knees: Spans,
     pub guides: Vec<Batch>,
     pub points: Vec<Batch>,
 }
@@ -58,15 +72,12 @@ impl<'a> Slice<'a> {
             ends: [index, index + 1].map(|it| f64::from(it) / f64::from(count)),
             guides,
             points,
-            is_sector: false,
+            fit: Fit::Even,
         })
     }
 
-    pub fn of_sector(self) -> Self {
-        Self {
-            is_sector: true,
-            ..self
-        }
+    pub fn suiting(self, fit: Fit) -> Self {
+        Self { fit, ..self }
     }
 }
 
@@ -148,7 +159,12 @@ impl Inputs {
         };
         Tile {
             top: [0, 1].map(|side| F32s(tops.map(|it| it[side]))),
-            are_sectors: F32s(from_fn(|lane| slice(lane).is_sector.into())),
+            suits_limits: F32s(from_fn(|lane| (slice(lane).fit == Fit::Limits).into())),
+            suits_knees: [0, 1].map(|end| {
+                F32s(from_fn(|lane| {
+                    (slice(lane).fit != Fit::Extremes || lane / SLICES == end).into()
+                }))
+            }),
             guides: batches(|it| it.guides),
             points: batches(|it| it.points),
         }

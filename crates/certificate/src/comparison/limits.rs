@@ -42,7 +42,7 @@ impl Prover {
         let mut verdicts = Vec::from_iter(trials.iter().map(|it| Ok(vec![0.0; it.points.len()])));
         let mut slices = Vec::new();
         for (index, Trial { patch, points }) in trials.iter().enumerate() {
-            let own = Slice::all(patch.slices, &patch.guides, points).map(Slice::of_sector);
+            let own = patch.slices(points);
             slices.extend(own.map(|slice| (index, patch.rounds, slice)));
         }
         let alike = slices.chunk_by(|one, other| one.1 == other.1);

@@ -89,7 +89,7 @@ impl Lines {
             dispatch!(simd => {
                 // A slice's lines mustn't depend on which others are beside it.
                 let is_new = guide.repeats.load(simd).simd_eq(0.0);
-                self.see(simd, scene, (is_new, tile.are_sectors.load(simd)), columns);
+                self.see(simd, scene, (is_new, tile), columns);
             });
         }
         (self.rows).resize(self.rows.len().max(scene.rows.len()), Line::default());
@@ -102,10 +102,14 @@ impl Lines {
         &mut self,
         simd: S,
         scene: Scene,
-        (is_new, is_sector): (mask32x16<S>, F32<S>),
+        (is_new, tile): (mask32x16<S>, &Tile),
         columns: &[F32s],
     ) {
         let (zero, one) = (F32::splat(simd, 0.0), F32::splat(simd, 1.0));
+        let (suits_limits, suits_knees) = (
+            tile.suits_limits.load(simd),
+            Span::load(simd, &tile.suits_knees),
+        );
         let (counts, mut distances) = (is_new.select(one, zero), self.distances.iter_mut());
         let rows = scene.rows.iter().zip(scene.fixed);
         for ((row, fixed), (state, seen)) in rows.zip(self.flow.rows.iter().zip(&mut self.seen)) {
@@ -139,12 +143,17 @@ impl Lines {
             let room = room.min(self.rooms[row.depth - 1].load(simd));
             self.rooms[row.depth].store(room);
             if !fixed.ramps.is_empty() || row.site.is_some() {
-                let weight = counts / fused(room + (LEAST_ROOM - 1.0), is_sector, one);
+                let weight = counts / fused(room + (LEAST_ROOM - 1.0), suits_limits, one);
                 for (ramp, known) in scene.given.ramps[fixed.ramps.clone()]
                     .iter()
                     .zip(&mut distances)
                 {
-                    measure(known, w, [ramp.foot, ramp.top], weight);
+                    measure(
+                        known,
+                        w,
+                        [ramp.foot, ramp.top],
+                        [weight * suits_knees.low, weight * suits_knees.high],
+                    );
                 }
                 if let Some(site) = row.site {
                     self.weights[site as usize].store(weight);
@@ -157,7 +166,7 @@ impl Lines {
                     known,
                     p.load(simd),
                     bend.ends,
-                    self.weights[plant.site].load(simd),
+                    [self.weights[plant.site].load(simd); 2],
                 );
             }
         }
@@ -211,8 +220,8 @@ fn voltage_room<S: Simd>(row: &Row, w: F32<S>) -> F32<S> {
 }
 
 #[inline(always)]
-fn measure<S: Simd>(known: &mut [Spans; 2], value: F32<S>, knees: [f32; 2], weight: F32<S>) {
-    for (range, knee) in known.iter_mut().zip(knees) {
+fn measure<S: Simd>(known: &mut [Spans; 2], value: F32<S>, knees: [f32; 2], weights: [F32<S>; 2]) {
+    for ((range, knee), weight) in known.iter_mut().zip(knees).zip(weights) {
         let distance = (value - knee) * weight;
         let own = Span::new(distance, distance);
         Span::load(value.simd, range).holding(own).store(range);

@@ -1,9 +1,10 @@
-//! Proves the blends of a radial network whose plants follow curves, by boxes of states that blend too.
+//! Proves the blends of a network whose plants follow curves, by boxes of states that blend too.
 //!
 //! `docs/internals/comparison.md` has the theorem and its proof. Each module uses only those above it:
 //!
 //! | module | |
 //! | --- | --- |
+//! | `matrix`, `mesh` | The loops, as a linear map |
 //! | `tree`, `given`, `inputs` | The network, one period, and its witnesses |
 //! | `flow`, `lines` | Some guides' power flows, and the lines that suit those |
 //! | `rounds` | One point's boxes under those lines |
@@ -23,6 +24,8 @@ mod given;
 mod inputs;
 mod limits;
 mod lines;
+mod matrix;
+mod mesh;
 mod patches;
 mod plan;
 mod rim;
@@ -202,7 +205,7 @@ impl Prover {
         let doubts = tree
             .rows
             .iter()
-            .map(|it| Doubt::of(period, &period.shortfall, it.bus));
+            .map(|it| Doubt::of(period, &period.shortfall, it.place));
         let doubts = Vec::from_iter(doubts);
         let added = spread::spread((tree, &self.given), &self.judge.hull, &doubts)?;
         let drift = |part: usize, way: usize| {

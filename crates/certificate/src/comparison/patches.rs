@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::gaps::{Point, Scale};
+use super::inputs::Fit;
 use super::rim::round_the_rim;
 
-/// The band gets the first of these numbers of slices at which lone points have this share of the allowed gap.
+/// The band gets the first of these numbers of slices at which lone points have this share of the allowed gap, by the better fit.
 const SLICES: [u8; 5] = [1, 2, 3, 4, 8];
 const BAND_GAP: f64 = 0.4;
 /// A triangle may have this many times the gap of an edge of the boundary. More energy use wins back what it costs.
@@ -42,7 +43,7 @@ pub struct Group {
 pub struct Cutter {
     scale: Scale,
     pub points: Vec<Point>,
-    pub slices: u8,
+    pub slicing: (u8, Fit),
     pub cuts: Vec<[u16; 2]>,
     pieces: Vec<Piece>,
     /// The gaps of edges, and of lone points.
@@ -76,16 +77,19 @@ impl Cutter {
         let edges = rim
             .iter()
             .map(|&[tail, head]| [tail, head, head].map(|it| it as u8));
-        let is_fine = |&slices: &u8| {
-            let gaps = rim.iter().map(|it| scale.gap(&points, &it[..1], slices));
-            gaps.sum::<f64>() <= BAND_GAP * rim.len() as f64
+        let best = |slices: u8| {
+            let [even, extremes] = [Fit::Even, Fit::Extremes].map(|fit| {
+                let gaps = rim
+                    .iter()
+                    .map(|it| scale.gap(&points, &it[..1], (slices, fit)));
+                (gaps.sum::<f64>() / rim.len() as f64, (slices, fit))
+            });
+            if extremes.0 < even.0 { extremes } else { even }
         };
+        let fine = SLICES.into_iter().map(best).find(|it| it.0 <= BAND_GAP);
         Self {
             pieces: triangles.iter().copied().chain(edges).map(whole).collect(),
-            slices: SLICES
-                .into_iter()
-                .find(is_fine)
-                .unwrap_or(SLICES[SLICES.len() - 1]),
+            slicing: fine.unwrap_or_else(|| best(SLICES[SLICES.len() - 1])).1,
             cuts: Vec::new(),
             known: BTreeMap::new(),
             scale,
@@ -96,7 +100,7 @@ impl Cutter {
     fn gap(&mut self, [one, other]: [usize; 2]) -> f64 {
         let edge = [one.min(other), one.max(other)];
         *(self.known.entry(edge))
-            .or_insert_with(|| self.scale.gap(&self.points, &edge, self.slices))
+            .or_insert_with(|| self.scale.gap(&self.points, &edge, self.slicing))
     }
 
     /// Halves the loosest edges, as long as that helps.
@@ -165,11 +169,11 @@ impl Cutter {
                 points.dedup();
                 points
             };
-            let own = self.scale.gap(&self.points, &joined(&[]), self.slices);
+            let own = self.scale.gap(&self.points, &joined(&[]), self.slicing);
             let bearable = piece.allowed().max(WORTH_JOINING * own);
             let takes = |group: &&mut Group| {
                 let points = joined(&group.points);
-                let gap = self.scale.gap(&self.points, &points, self.slices);
+                let gap = self.scale.gap(&self.points, &points, self.slicing);
                 points.len() <= MOST_POINTS && gap <= bearable.min(group.bearable)
             };
             match groups.iter_mut().rev().take(RECENT).find(takes) {

@@ -3,7 +3,7 @@
 use grid::{Complex, Day, Period};
 use serde::{Deserialize, Serialize};
 
-use super::inputs::{SLICES, Slice};
+use super::inputs::{Fit, SLICES, Slice};
 use super::tree::Tree;
 use super::{Prover, Scene};
 use crate::physics::Outputs;
@@ -27,14 +27,14 @@ pub struct Patch {
     pub points: Vec<u16>,
     /// Each slice's lines suit these, at both its ends.
     pub guides: Vec<Blend>,
+    pub fit: Fit,
     pub slices: u8,
     pub rounds: u8,
 }
 
 impl Patch {
-    /// With no points.
-    fn slices(&self) -> impl Iterator<Item = Slice<'_>> {
-        Slice::all(self.slices, &self.guides, &[])
+    pub(super) fn slices<'a>(&'a self, points: &'a [Blend]) -> impl Iterator<Item = Slice<'a>> {
+        Slice::all(self.slices, &self.guides, points).map(|it| it.suiting(self.fit))
     }
 }
 
@@ -72,15 +72,12 @@ impl Plan {
             let mut slots = it.guides.iter().flatten();
             !it.guides.is_empty() && slots.all(|it| usize::from(it.0) < witnesses)
         };
-        let (sectors, patches) = (self.sectors.iter(), self.patches.iter());
-        let slices = (sectors.flat_map(Patch::slices).map(Slice::of_sector))
-            .chain(patches.flat_map(Patch::slices));
         (all().all(is_whole)
             && all().map(|it| usize::from(it.slices)).sum::<usize>() <= MOST_SLICES)
             .then_some(())?;
         let (tree, mut prover) = (&Tree::new(day)?, Prover::default());
         prover.read((day, tree), period, &Vec::from_iter(0..witnesses), outputs)?;
-        let slices = Vec::from_iter(slices);
+        let slices = Vec::from_iter(all().flat_map(|it| it.slices(&[])));
         let mut lines =
             (slices.chunks(SLICES)).flat_map(|it| prover.lines((day, tree), period, it));
         let mut patch = |it: &Patch| verifier::Patch {
@@ -131,9 +128,9 @@ impl Prover {
             for (lane, own) in all.iter_mut().enumerate() {
                 for (row, line) in scene.rows.iter().zip(&self.lines.rows) {
                     let [p, q] = line.tangent.map(|it| f64::from(it.0[lane]));
-                    own.tangents[row.bus] = Complex::new(p, q) * row.scale;
-                    own.credits[row.bus] = line.credits.map(|it| it.0[lane].into());
-                    touches[lane][row.bus] = (f64::from(line.touch.0[lane]) / row.scale).sqrt();
+                    own.tangents[row.place] = Complex::new(p, q) * row.scale;
+                    own.credits[row.place] = line.credits.map(|it| it.0[lane].into());
+                    touches[lane][row.place] = (f64::from(line.touch.0[lane]) / row.scale).sqrt();
                 }
                 let bends = scene.plants().flat_map(|(plant, (_, bends))| {
                     let bends = self.given.bends[bends.clone()].iter();

@@ -3,7 +3,7 @@
 use grid::Limit;
 
 use super::Prover;
-use super::inputs::SLICES;
+use super::inputs::{Fit, SLICES};
 use super::limits::Trial;
 use super::plan::{Patch, pulled};
 use super::rim::round_the_rim;
@@ -13,7 +13,7 @@ use crate::physics::CENTRE;
 /// A sector's slices and rounds.
 const USUAL: (u8, u8) = (1, 3);
 /// If its members' mean pull is over this, lines that lean so far towards the centre are tried too.
-const FAR_PULL: f64 = 0.05;
+const FAR_PULL: f64 = 0.1;
 const LEANS: [f64; 2] = [0.3, 0.6];
 /// The weight of the poles in that mean.
 const POLE_COST: f64 = 0.1;
@@ -51,6 +51,7 @@ impl Sector {
         Patch {
             points: points.collect(),
             guides,
+            fit: Fit::Limits,
             slices,
             rounds,
         }

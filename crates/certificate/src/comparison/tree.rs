@@ -1,10 +1,12 @@
-//! A radial network in branch flows, with its taps taken out.
+//! A network in branch flows, with its taps taken out and its loops opened.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
-use grid::{Branch, Complex, Day, narrow};
+use grid::{Complex, Day, Opened, narrow};
 use num_complex::Complex32;
 
+use super::mesh::{Member, Mesh};
 use super::span::{LANES, UNIT, outward};
 
 /// Feeders don't affect each other, so each block of them is swept while it is in the cache.
@@ -39,13 +41,21 @@ pub struct Tree {
 #[derive(Clone, Debug, Default)]
 pub struct Row {
     pub bus: usize,
+    /// Its place in lists by bus. Those of the copies that end opened branches come after all buses.
+    pub place: usize,
     /// The one of its parallel branches whose rating binds first.
     pub branch: usize,
     /// It is 1 next to the interface.
     pub depth: usize,
-    pub has_children: bool,
+    /// The depth that gains its flow, and that its step starts from. In a mesh, that is the interface's.
+    pub above: usize,
+    pub is_meshed: bool,
+    /// Whether the row before it gains its flow, and whether it gains that of any but the row after it.
+    pub is_next: bool,
+    pub has_others: bool,
     /// Its place among its block's buses that have flexible devices.
     pub site: Option<u32>,
+    pub z: Complex,
     pub r: f32,
     pub x: f32,
     /// |z|, and its square.
@@ -86,6 +96,8 @@ pub struct Block {
     pub plants: Range<usize>,
     /// Its first column, which starts a set of lanes.
     pub first: usize,
+    /// A mesh has a block to itself.
+    pub mesh: Option<Mesh>,
 }
 
 impl Block {
@@ -96,24 +108,43 @@ impl Block {
 }
 
 impl Tree {
-    /// `None` unless the network is radial, once parallel branches of one ratio are merged.
+    /// `None` unless the network can be compared.
     pub fn new(day: &Day) -> Option<Self> {
         let network = &day.network;
-        (network.core == 1).then_some(())?;
-        let count = network.buses.len();
+        let Opened {
+            mut parents,
+            openings,
+        } = Opened::new(network)?;
+        let buses = Vec::from_iter((0..parents.len()).chain(openings.iter().map(|it| it[1])));
+        parents.extend(openings.iter().map(|it| it[0]));
+        let (real, count) = (network.buses.len(), buses.len());
         let (mut feeds, mut children) = (vec![Vec::new(); count], vec![Vec::new(); count]);
         for (index, branch) in network.branches.iter().enumerate() {
-            let bus = branch.from.max(branch.to);
-            if feeds[bus].is_empty() {
-                children[branch.from.min(branch.to)].push(bus);
+            let ends @ [near, far] = [branch.from.min(branch.to), branch.from.max(branch.to)];
+            let place = match openings.iter().position(|&it| it == ends) {
+                Some(opening) => real + opening,
+                None if parents[far] == near => far,
+                None => near,
+            };
+            if feeds[place].is_empty() {
+                children[parents[place]].push(place);
             }
-            feeds[bus].push(index);
+            feeds[place].push(index);
         }
-        let busbar = |bus: usize| {
+        let busbar = |place: usize| {
             let mut heads = day.split_busbars.iter();
-            heads.position(|it| feeds[bus].contains(it)).unwrap_or(0)
+            heads.position(|it| feeds[place].contains(it)).unwrap_or(0)
         };
-        children[0].sort_by_key(|&bus| busbar(bus));
+        let mesh_of = meshes(&parents, &buses, network.core);
+        let mut sizes = vec![1; count];
+        for place in (network.core..real).rev() {
+            sizes[parents[place]] += sizes[place];
+        }
+        // Sweeps keep a first child's sums in registers, so that is the largest.
+        for own in &mut children[1..] {
+            own.sort_by_key(|&it| Reverse(sizes[it]));
+        }
+        children[0].sort_by_key(|&it| (busbar(it), mesh_of[it]));
         let root = [day.band[0] - ROOT_ROOM, day.band[1] + ROOT_ROOM];
         let mut rows = vec![Row {
             depth: 1,
@@ -126,14 +157,22 @@ impl Tree {
             ..Row::default()
         }];
         let mut row_of = vec![0; count];
-        let mut due = Vec::from_iter(children[0].iter().rev().map(|&bus| (bus, 0, 1)));
-        while let Some((bus, parent, depth)) = due.pop() {
-            let mut row = Row::new(day, bus, &feeds[bus], &mut rows[row_of[parent]])?;
-            (row.depth, row.has_children) = (depth, !children[bus].is_empty());
-            row.slack = slack(children[parent].len());
-            row_of[bus] = rows.len();
+        let mut due = Vec::from_iter(children[0].iter().rev().map(|&it| (it, 1)));
+        while let Some((place, depth)) = due.pop() {
+            let (parent, is_meshed) = (parents[place], mesh_of[place].is_some());
+            let own = [place, buses[place]];
+            let mut row = Row::new(day, own, &feeds[place], &mut rows[row_of[parent]])?;
+            row.depth = depth;
+            (row.above, row.is_meshed) = (if is_meshed { 0 } else { depth - 1 }, is_meshed);
+            row.slack = slack(match is_meshed {
+                true => mesh_of.iter().filter(|&&it| it == mesh_of[place]).count(),
+                false => children[parent].len(),
+            });
+            row.is_next = row.above > 0 && row_of[parent] + 1 == rows.len();
+            rows[row_of[parent]].has_others |= row.above > 0 && !row.is_next;
+            row_of[place] = rows.len();
             rows.push(row);
-            due.extend(children[bus].iter().rev().map(|&it| (it, bus, depth + 1)));
+            due.extend(children[place].iter().rev().map(|&it| (it, depth + 1)));
         }
         let mut tree = Self {
             depth: rows.iter().map(|it| it.depth).max()?,
@@ -152,19 +191,32 @@ impl Tree {
         }
         let mut first = 0;
         for next in 1..=count {
-            let own = busbar(tree.rows[first].bus);
-            let starts =
-                |it: &Row| it.depth == 1 && (next - first >= LEAST_BLOCK || busbar(it.bus) != own);
+            let kind = |it: &Row| (busbar(it.place), mesh_of[it.place]);
+            let own @ (busbar, mesh) = kind(&tree.rows[first]);
+            let is_full = next - first >= LEAST_BLOCK && mesh.is_none();
+            let starts = |it: &Row| it.depth == 1 && (is_full || kind(it) != own);
             if tree.rows.get(next).is_none_or(starts) {
-                tree.add_block(day, first..next, own, &devices);
+                let mesh = mesh.map(|_| Mesh::new(members(&tree.rows[first..next], &parents)));
+                tree.add_block(day, (first..next, mesh), busbar, &devices);
                 first = next;
             }
         }
         Some(tree)
     }
 
+    /// Each mesh, with the first row of its block.
+    pub fn meshes(&self) -> impl Iterator<Item = (&Mesh, usize)> {
+        (self.blocks.iter()).filter_map(|it| Some((it.mesh.as_ref()?, it.rows.start)))
+    }
+
     /// `devices` has each row's.
-    fn add_block(&mut self, day: &Day, rows: Range<usize>, busbar: usize, devices: &[Vec<usize>]) {
+    fn add_block(
+        &mut self,
+        day: &Day,
+        (rows, mesh): (Range<usize>, Option<Mesh>),
+        busbar: usize,
+        devices: &[Vec<usize>],
+    ) {
         let sites = Vec::from_iter(rows.clone().filter(|&it| !devices[it].is_empty()));
         let own = || {
             let sites = sites.iter().enumerate();
@@ -185,6 +237,7 @@ impl Tree {
             sites: sites.len(),
             plants: start..self.plants.len(),
             first,
+            mesh,
         };
         for (site, device) in own() {
             self.columns[device] = [0, block.sites, block.certain()].map(|it| first + it + site);
@@ -195,6 +248,33 @@ impl Tree {
         self.width += (block.certain() + block.sites).div_ceil(LANES);
         self.blocks.push(block);
     }
+}
+
+/// For each place, a name for its mesh, if it is in one. Meshes that share only the interface are apart.
+fn meshes(parents: &[usize], buses: &[usize], core: usize) -> Vec<Option<usize>> {
+    let head = |place: usize| {
+        let up = |&it: &usize| Some(parents[it]).filter(|&it| it > 0);
+        std::iter::successors(Some(place), up).last()
+    };
+    let of_core = |(place, bus): (usize, &usize)| (1..core).contains(bus).then(|| head(place))?;
+    let mut names = Vec::from_iter(buses.iter().enumerate().map(of_core));
+    for (copy, &original) in buses.iter().enumerate().filter(|it| it.0 != *it.1) {
+        let (one, other) = (names[copy], names[original]);
+        (names.iter_mut().filter(|it| **it == one)).for_each(|it| *it = other);
+    }
+    names
+}
+
+/// Those of a block's rows.
+fn members(rows: &[Row], parents: &[usize]) -> Vec<Member> {
+    let own = Vec::from_iter(rows.iter().enumerate().filter(|it| it.1.is_meshed));
+    let find = |place: usize| own.iter().position(|it| it.1.place == place);
+    Vec::from_iter(own.iter().map(|&(row, it)| Member {
+        row,
+        parent: find(parents[it.place]),
+        original: find(it.bus).filter(|_| it.bus != it.place),
+        z: it.z,
+    }))
 }
 
 fn losses(day: &Day, rows: &[Row], row_of: &[usize]) -> Complex {
@@ -220,13 +300,15 @@ fn slack(siblings: usize) -> f32 {
 
 impl Row {
     /// For a bus and the branches to its `parent`, which gains their charging at its end.
-    fn new(day: &Day, bus: usize, feeds: &[usize], parent: &mut Self) -> Option<Self> {
+    fn new(
+        day: &Day,
+        [place, bus]: [usize; 2],
+        feeds: &[usize],
+        parent: &mut Self,
+    ) -> Option<Self> {
         let network = &day.network;
         let branches = || feeds.iter().map(|&it| &network.branches[it]);
         let first = branches().next()?;
-        let is_alike =
-            |it: &Branch| it.tap == first.tap && (it.from == first.from || it.tap == Complex::ONE);
-        branches().all(is_alike).then_some(())?;
         let regulator = network.regulators.iter().find(|it| it.branch == feeds[0]);
         // An impedance is in the units of its branch's to bus.
         let [scale, inner] = match (regulator, first.to == bus) {
@@ -241,13 +323,15 @@ impl Row {
         let (own, z) = (&network.buses[bus], merged * inner);
         let mut row = Self {
             bus,
+            place,
             branch: feeds[0],
+            z,
             r: z.re as f32,
             x: z.im as f32,
             size: z.norm() as f32,
             square: z.norm_sqr() as f32,
             scale,
-            shunt: -own.shunt.conj() / scale,
+            shunt: -own.shunt.conj() / scale * f64::from(place == bus),
             limits: outward([own.v_min, own.v_max].map(|it| it * it * scale)),
             rating: UNRATED,
             most_current: UNRATED,

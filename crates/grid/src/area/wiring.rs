@@ -129,8 +129,9 @@ impl Area {
             Error::new(&self.circuit.file, &network.buses[bus].name, cause)
         })?;
         response::measure_feedback(&mut responders, (&network, &flow), self.band()[0])?;
+        let is_split = !energised.split_busbars.is_empty();
         let is_compared = self.circuit.meaning.comparison
-            && crate::comparison::choose(&network, &responders, &mut devices);
+            && crate::comparison::choose((&network, is_split), &responders, &mut devices);
         let presumed = |links: &[usize]| {
             let links = links.iter().map(|&at| &self.circuit.links[at]);
             let links = links.filter(|it| it.changes_taps(0) && it.drive == Drive::Presumed);

@@ -357,7 +357,7 @@ fn is_physical(day: &Day) -> bool {
         // Only releases that stored no day proved these easier ones.
         && (day.covers_drift && !day.is_held_firm)
         && match day.is_compared {
-            true => crate::comparison::is_possible(&day.network, &day.responders),
+            true => crate::comparison::is_possible((&day.network, !day.split_busbars.is_empty()), &day.responders),
             false => !day.devices.iter().any(|it| it.crosses_knees),
         }
         && curves.all(|it| it.check().is_ok())

@@ -52,6 +52,14 @@ fn curved_plants(seed: u64) -> AreaFiles {
     files
 }
 
+/// The same in a network whose loops can be compared.
+pub fn curved_rings(seed: u64) -> AreaFiles {
+    AreaFiles {
+        network: super::random::ringed_network(seed).into(),
+        ..curved_plants(seed)
+    }
+}
+
 /// With Q(U) in front of the regulators and behind them.
 pub fn curved_regulators(seed: u64) -> AreaFiles {
     let mut files = RegulatedArea::new(seed).files;

@@ -37,6 +37,30 @@ pub fn random_day(seed: u64, periods: usize) -> Day {
         .expect("a random area is valid")
 }
 
+/// That of [`random_area`] with more loops, all rated and with no tap. Half are behind a transformer.
+pub(super) fn ringed_network(seed: u64) -> String {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let size = random.random_range(3..=14);
+    let (mut case, first) = (case(random, size), usize::from(size > 3 && seed % 2 == 1));
+    for _ in 0..random.random_range(1..=3) {
+        let from = random.random_range(first..size - 1);
+        case.branches.push(Branch {
+            from,
+            to: random.random_range(from + 1..size),
+            ..case.branches[random.random_range(0..size - 1)].clone()
+        });
+    }
+    for branch in &mut case.branches {
+        branch.rate_mva = random.random_range(2.5..6.0);
+    }
+    for branch in &mut case.branches[first..] {
+        [branch.from, branch.to] = [branch.from, branch.to].map(|it| it.max(first));
+        (branch.ratio, branch.shift_degrees) = (0.0, 0.0);
+    }
+    case.branches.retain(|it| it.from != it.to);
+    case.to_text("network")
+}
+
 fn case(random: &mut ChaCha8Rng, size: usize) -> Case {
     let bus = |index: usize| Bus {
         id: index as u64 + 1,

@@ -11,6 +11,8 @@ use crate::sketch::Sketch;
 
 /// A boundary that is pulled in by more, on average, may have the wrong centre. Ordinary ones stay under a fifth of it.
 const FAR_PULL: f64 = 0.007;
+/// A [dear](Attempt::is_dear) proof pulls for its lines, which no centre mends.
+const FAR_DEAR_PULL: f64 = 0.1;
 /// What another centre must gain, as a share of the area.
 const WORTH_CHANGING: f64 = 0.004;
 /// The periods that pass before the others are tried again, if none did better.
@@ -28,7 +30,12 @@ impl Walker<'_> {
     ) -> Attempt {
         let (run, period, first) = (self.job.run, scribe.stage.period(), self.leg.stance.centre);
         let (pull, (rest, borne)) = (best.boundary_pull(sketch), self.leg.stance.rest);
-        if best.is_nudged || pull < FAR_PULL || rest > 0 && pull < WORSE * borne {
+        let far = if best.is_dear {
+            FAR_DEAR_PULL
+        } else {
+            FAR_PULL
+        };
+        if best.is_nudged || pull < far || rest > 0 && pull < WORSE * borne {
             return best;
         }
         let has_first = run.traced(period, first).is_some();

@@ -47,7 +47,7 @@ pub fn files(devices: &[&str]) -> AreaFiles {
     }
 }
 
-/// Closes a loop that carries next to nothing, so that no comparison network proves it.
+/// Closes a loop that carries next to none of its rating, so that no comparison network proves it.
 pub fn with_loop(mut files: AreaFiles) -> AreaFiles {
     let closed = "mpc.branch = [\n1 3 50 50 0 8 0 0 0 0 1 -360 360;";
     files.network = NETWORK.replace("mpc.branch = [", closed).into();

@@ -5,6 +5,7 @@ mod cheapest;
 mod checking;
 mod classes;
 mod coarse;
+mod compared;
 mod curves;
 mod cycles;
 mod dense_streets;

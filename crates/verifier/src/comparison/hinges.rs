@@ -14,7 +14,7 @@ pub struct Hinge {
     pub slope: Interval,
 }
 
-/// By bus, at least its y, and the sum of η at and below it. Only a source's sum bounds a flow.
+/// By bus, at least its y, and the sum of η at and below it, which in a mesh is in its laterals. Only a source's sum bounds a flow.
 pub struct Compared {
     pub rises: Vec<f64>,
     pub sums: Vec<f64>,
@@ -33,6 +33,11 @@ pub fn compare(tree: &Tree, hinges: &[Hinge]) -> Compared {
         sums[span.bus] = max(sums[span.bus], guess[span.bus]);
         sums[span.parent] = (Interval::of(sums[span.parent]) + sums[span.bus]).high;
     }
+    for member in tree.meshes.iter().flat_map(|it| &it.members) {
+        let bus = member.span.bus;
+        sums[bus] = max(guess[bus], sums[bus]);
+        sums[0] = (Interval::of(sums[0]) + sums[bus]).high;
+    }
     Compared {
         rises: rises(tree, &sums).iter().map(|it| it.high).collect(),
         sums,
@@ -42,6 +47,11 @@ pub fn compare(tree: &Tree, hinges: &[Hinge]) -> Compared {
 /// 2X̂η, from the sums of η.
 fn rises(tree: &Tree, sums: &[f64]) -> Vec<Interval> {
     let mut rises = vec![Interval::ZERO; tree.len()];
+    for mesh in &tree.meshes {
+        for (member, rise) in mesh.members.iter().zip(mesh.rises(&mesh.own(sums))) {
+            rises[member.span.bus] = rise;
+        }
+    }
     for span in tree.spans.iter().filter(|it| it.held.is_none()) {
         rises[span.bus] = rises[span.parent] + Interval::of(2.0 * span.compared) * sums[span.bus];
     }
@@ -73,6 +83,13 @@ fn solve(tree: &Tree, hinges: &[Hinge]) -> Vec<f64> {
             let share = (1.0 + 2.0 * span.compared * b).recip();
             lines[span.bus] = [a * share, span.held.map_or(b * share, |_| 0.0)];
             lines[span.parent] = [0, 1].map(|it| lines[span.parent][it] + lines[span.bus][it]);
+        }
+        for mesh in &tree.meshes {
+            let found = mesh.ladder.potentials(mesh.own(&lines).into_iter());
+            for (member, own) in mesh.members.iter().zip(found) {
+                let bus = member.span.bus;
+                (y[bus], sums[bus]) = (own, lines[bus][0] - lines[bus][1] * own);
+            }
         }
         for span in &tree.spans {
             let (above, [a, b]) = (span.held.map_or(y[span.parent], |_| 0.0), lines[span.bus]);

@@ -1,10 +1,11 @@
 //! Uniqueness, drift and play: how far two solutions within all the sectors' boxes can differ.
 
 use super::hinges::{Hinge, compare};
+use super::mesh::Mesh;
 use super::rounds::Flow;
 use super::{Boxes, Power};
 use crate::Cause;
-use crate::numbers::{Interval, max, most, up};
+use crate::numbers::{Interval, max, min, most, up};
 
 /// Each try at n is this many times the last one's image, and a little more, so that it is soon above its own.
 const GROWTH: [f64; 2] = [1.0 + 1e-5, 1e-13];
@@ -51,6 +52,9 @@ impl Hull {
         for span in boxes.tree.spans.iter().rev() {
             errors[span.parent] = errors[span.parent] + errors[span.bus];
         }
+        for member in boxes.tree.meshes.iter().flat_map(|it| &it.members) {
+            errors[0] = errors[0] + errors[member.span.bus];
+        }
         for (bus, flow) in flows.iter().enumerate() {
             let sizes = [flow.whole.p, flow.whole.q].map(|it| up(it.size() + flow.radius));
             self.flows[bus] = [0, 1].map(|it| max(self.flows[bus][it], sizes[it]));
@@ -75,14 +79,23 @@ impl Hull {
                 radii
             }
         };
-        let (slopes, mut n) = (self.slopes(boxes), vec![0.0; tree.len()]);
+        // After each bus's W come each L of each mesh, and each of its loops' Φ.
+        let of_meshes = tree
+            .meshes
+            .iter()
+            .map(|it| it.members.len() + it.loops.len());
+        let (slopes, mut n) = (
+            self.slopes(boxes),
+            vec![0.0; tree.len() + of_meshes.sum::<usize>()],
+        );
         for _ in 0..MOST_TRIES {
             let (image, found) = self.image(boxes, &slopes, (apart, &radii), &n);
-            if (tree.spans.iter()).all(|it| image[it.bus] < n[it.bus]) {
+            let mut unknown = tree.all_spans().map(|it| it.bus).chain(tree.len()..n.len());
+            if unknown.all(|it| image[it] < n[it]) {
                 return Ok(found);
             }
             n = Vec::from_iter(image.iter().map(|it| it * GROWTH[0] + GROWTH[1]));
-            if !(..1e3).contains(&most(image)) {
+            if !(..1e3).contains(&most(image[..tree.len()].iter().copied())) {
                 break;
             }
         }
@@ -111,17 +124,45 @@ impl Hull {
         for span in tree.spans.iter().rev() {
             let (bus, [own_p, own_q, h, radius]) = (span.bus, sent[span.bus]);
             let [dp, dq] = [own_p + errors(bus).p.size(), own_q + errors(bus).q.size()];
-            let ([p, q], w) = (self.flows[bus], self.w[bus].low);
             let [r, x, rest] = [span.z.p, span.z.q, span.z.q - span.compared].map(Interval::size);
-            let square = p * p + q * q;
-            let by_flow = 2.0 * (p * dp + q * (dq + h) + radius * square.sqrt());
-            let loss = up((by_flow + square * n[bus] / w) / w);
+            let loss = self.loss(bus, [dp, dq + h, radius, n[bus]]);
             let by_flow = 2.0 * (r * dp + x * dq + rest * h + span.z_size * radius);
             steps[bus] = up(by_flow + span.z_squared.high * loss);
             let passed = [own_p + r * loss, own_q + x * loss, h, radius];
             sent[span.parent] = std::array::from_fn(|it| up(sent[span.parent][it] + passed[it]));
         }
-        let mut du = vec![0.0; tree.len()];
+        let (mut du, mut of_meshes) = (vec![0.0; tree.len()], Vec::new());
+        for mesh in &tree.meshes {
+            let own = &n[tree.len() + of_meshes.len()..];
+            let (losses, areas) =
+                own[..mesh.members.len() + mesh.loops.len()].split_at(mesh.members.len());
+            let (injected, losses) = (
+                mesh.own(&sent),
+                Vec::from_iter(losses.iter().map(|&it| Interval::within(it))),
+            );
+            let powers = mesh.members.iter().zip(&injected);
+            let powers =
+                powers.map(|(it, &[p, q, ..])| errors(it.span.bus) + Power::within([p, q]));
+            let inputs = mesh.inputs(powers.collect(), &losses, areas);
+            let curves = Vec::from_iter(injected.iter().map(|it| Interval::within(it[2])));
+            let radii = Vec::from_iter(injected.iter().map(|it| it[3]));
+            for (index, step) in mesh
+                .step(&inputs, (&curves, &radii))
+                .into_iter()
+                .enumerate()
+            {
+                let (span, [p, q, h, radius]) = (&mesh.members[index].span, injected[index]);
+                let lost = span.z * losses[index];
+                let passed = [p + lost.p.size(), q + lost.q.size(), h, radius];
+                sent[0] = std::array::from_fn(|it| up(sent[0][it] + passed[it]));
+                du[span.bus] = step.size();
+            }
+            of_meshes.extend(self.in_mesh(
+                mesh,
+                &mesh.carry(inputs, (&curves, &radii), &losses),
+                n,
+            ));
+        }
         for span in &tree.spans {
             du[span.bus] = match span.held {
                 Some(held) => (held.band - held.middle).size(),
@@ -147,9 +188,43 @@ impl Hull {
         (
             image
                 .map(|(&du, &dy)| (Interval::of(du) + dy).high)
+                .chain(of_meshes)
                 .collect(),
             found.collect(),
         )
+    }
+
+    /// How far a bus's L differs, from how far its P, Q, disc and W do.
+    fn loss(&self, bus: usize, [dp, dq, radius, dw]: [f64; 4]) -> f64 {
+        let ([p, q], w) = (self.flows[bus], self.w[bus].low);
+        let square = p * p + q * q;
+        let by_flow = 2.0 * (p * dp + q * dq + radius * square.sqrt());
+        up((by_flow + square * dw / w) / w)
+    }
+
+    /// How far each L of a mesh differs and then each Φ, from how far its `flows` do. A loop that is too long gives no number.
+    fn in_mesh(&self, mesh: &Mesh, flows: &[(Power, f64)], n: &[f64]) -> Vec<f64> {
+        let losses = mesh.members.iter().zip(flows).map(|(it, (flow, radius))| {
+            self.loss(
+                it.span.bus,
+                [flow.p.size(), flow.q.size(), *radius, n[it.span.bus]],
+            )
+        });
+        let areas = mesh.loops.iter().map(|round| {
+            let (mut length, mut moved, mut least) = (0.0, 0.0, f64::MAX);
+            for &(index, _) in &round.members {
+                let (span, (flow, radius)) = (&mesh.members[index].span, flows[index]);
+                let voltage = self.w[span.bus].sqrt().low;
+                length =
+                    up(length + span.z_size * Power::within(self.flows[span.bus]).size() / voltage);
+                moved = up(moved + span.z_size * (flow.size() + radius) / voltage);
+                least = min(least, voltage);
+            }
+            let share = Interval::of(length) / least;
+            let start = Interval::of(n[mesh.members[round.copy].span.bus]) / (2.0 * least);
+            ((share * start + moved) / (-share + 1.0) * length).high
+        });
+        losses.chain(areas).collect()
     }
 
     fn slopes(&self, boxes: &Boxes) -> Vec<Slopes> {

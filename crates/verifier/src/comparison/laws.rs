@@ -163,10 +163,11 @@ pub fn on_curve(curve: &Curve, p: Interval, shares: &[[f64; 2]]) -> Interval {
 }
 
 /// Any lines that have these lengths and ranges are sound.
-pub fn check(day: &Day, period: &Period, lines: &Lines) -> Result<(), Cause> {
+pub fn check((day, tree): (&Day, &Tree), period: &Period, lines: &Lines) -> Result<(), Cause> {
     let curves = day.devices.iter().filter_map(|it| it.curve.as_deref());
+    let places = tree.len() + 1 - tree.busbars.len();
     let shares = [
-        (&lines.credits, day.network.buses.len()),
+        (&lines.credits, places),
         (
             &lines.ramps,
             period.responses.iter().map(|it| it.ramps.len()).sum(),
@@ -177,7 +178,7 @@ pub fn check(day: &Day, period: &Period, lines: &Lines) -> Result<(), Cause> {
         list.len() == *length && list.iter().flatten().all(|it| (0.0..=1.0).contains(it))
     };
     let fits = shares.iter().all(are_shares)
-        && lines.tangents.len() == day.network.buses.len()
+        && lines.tangents.len() == places
         && lines.touches.len() == period.responses.len()
         && lines.touches.iter().all(|&it| it > 0.0);
     fits.then_some(())

@@ -7,6 +7,7 @@ mod given;
 mod hinges;
 mod hull;
 mod laws;
+mod mesh;
 mod power;
 mod rounds;
 #[cfg(test)]
@@ -89,7 +90,7 @@ impl<'a> Boxes<'a> {
             {
                 return Err(Cause::Malformed("a patch doesn't fit its witnesses"));
             }
-            (patch.slices.iter()).try_for_each(|it| laws::check(day, period, it))?;
+            (patch.slices.iter()).try_for_each(|it| laws::check((day, tree), period, it))?;
         }
         let unknown = |patch: &Patch| {
             let all = patch.points.iter().chain(&cells.poles);
@@ -120,7 +121,7 @@ impl<'a> Boxes<'a> {
         let sweeps = all
             .map(|it| (it.points.len() + self.cells.poles.len()) * it.slices.len() * 2 * it.rounds);
         budget
-            .afford(sweeps.sum::<usize>() * self.tree.len())
+            .afford(sweeps.sum::<usize>() * self.tree.effort())
             .map(drop)
     }
 
@@ -139,8 +140,9 @@ impl<'a> Boxes<'a> {
             for &point in sector.points.iter().chain(&self.cells.poles) {
                 for (place @ (slice, end), lines) in ends(sector) {
                     let given = self.doubted(point, place, lines);
-                    let w = self.narrow(&given, lines, sector.rounds).w;
-                    let flows = self.flows(&given, lines, &w, false);
+                    let rounds::Narrowed { w, losses, .. } =
+                        self.narrow(&given, lines, sector.rounds);
+                    let flows = self.flows(&given, lines, (&w, &losses), false);
                     self.check_limits(&w, &flows)?;
                     hull.add(self, &flows, &w, self.errors(point, slice[end]));
                 }
@@ -160,7 +162,12 @@ impl<'a> Boxes<'a> {
 
     fn check_limits(&self, w: &[Interval], flows: &[rounds::Flow]) -> Result<(), Cause> {
         let network = &self.day.network;
-        for span in &self.tree.spans {
+        // A copy has its original's W.
+        for span in self
+            .tree
+            .all_spans()
+            .filter(|it| it.bus < network.buses.len())
+        {
             let (bus, [low, high]) = (span.bus, self.tree.limits[span.bus]);
             let is_within = w[bus].low > low.high && w[bus].high < high.low;
             if !is_within && span.held.is_none() {
@@ -168,7 +175,7 @@ impl<'a> Boxes<'a> {
                 return Err(Cause::Limit(format!("a voltage limit of {name}")));
             }
         }
-        for span in &self.tree.spans {
+        for span in self.tree.all_spans() {
             let (flow, w) = (flows[span.bus], w[span.bus]);
             for rating in &span.ratings {
                 let size = up((flow.whole + rating.offset * w).size() + flow.radius);

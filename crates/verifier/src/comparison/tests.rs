@@ -1,7 +1,7 @@
-//! Holds the boxes against power flows, on random trees whose lines are partly chosen at random.
+//! Holds the boxes against power flows, on random networks whose lines are partly chosen at random.
 
 use grid::testing::{
-    Solution, curved_busbars, curved_regulators, newton, random_area, responding_area,
+    Solution, curved_busbars, curved_regulators, curved_rings, newton, random_area, responding_area,
 };
 use grid::{Area, Conditions, PowerFlow};
 use rand::seq::IndexedRandom;
@@ -13,6 +13,8 @@ use crate::Lines;
 use crate::physics::tests::cases::{Blend, Case};
 
 const SEEDS: u64 = 600;
+/// These have closed rings.
+const WITH_RINGS: std::ops::Range<u64> = SEEDS..SEEDS + 200;
 const BLENDS: usize = 24;
 /// How far a power flow may be from its exact solution.
 const SLACK: f64 = 1e-8;
@@ -24,30 +26,38 @@ struct Trial {
     random: ChaCha8Rng,
 }
 
-/// Each random tree whose limits and contraction are confirmed.
+/// Each random network whose limits and contraction are confirmed.
 fn trials() -> impl Iterator<Item = Trial> {
-    let all = Vec::from_iter((0..SEEDS).filter_map(Trial::new));
-    for kind in 0..6 {
-        let count = all.iter().filter(|it| it.seed % 6 == kind).count();
+    let all = Vec::from_iter((0..SEEDS).chain(WITH_RINGS).filter_map(Trial::new));
+    for kind in 0..7 {
+        let count = all.iter().filter(|it| kind_of(it.seed) == kind).count();
         assert!(count >= 20, "only {count} of kind {kind} are confirmed");
     }
     all.into_iter()
 }
 
+fn kind_of(seed: u64) -> u64 {
+    if seed < SEEDS { seed % 6 } else { 6 }
+}
+
 impl Trial {
     fn new(seed: u64) -> Option<Self> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let files = match seed % 6 {
+        let files = match kind_of(seed) {
             0 => random_area(seed / 6),
             1 => curved_regulators(seed / 6),
             2 => curved_busbars(&mut random),
+            6 => curved_rings(seed),
             _ => responding_area(seed),
         };
         let area = Area::parse(&files).unwrap();
         let mut day = area.day(&Conditions::new(area.forecast.start, 1)).unwrap();
         for branch in &mut day.network.branches {
-            branch.limits = [100.0; 2];
-            if branch.impedance.norm() > 1e-3 && random.random_bool(0.1) && seed % 6 > 2 {
+            branch.limits = [if kind_of(seed) == 6 { 1.5 } else { 100.0 }; 2];
+            if branch.impedance.norm() > 1e-3
+                && random.random_bool(0.1)
+                && matches!(kind_of(seed), 3..6)
+            {
                 branch.impedance.im *= -0.5;
             }
         }
@@ -60,6 +70,7 @@ impl Trial {
         [day.forecast_error.load, day.forecast_error.solar] =
             [(); 2].map(|()| *[0.0, 0.0, 0.1, 0.4].choose(&mut random).unwrap());
         *day.flow = PowerFlow::new(&day.network).unwrap();
+        (day.network.core == 1 || kind_of(seed) == 6).then_some(())?;
         Tree::new(&day).ok()?;
         let (case, mut random) = Case::of(day, seed / 6, random);
         let patch = Patch {
@@ -120,7 +131,7 @@ impl Trial {
         Vec::from_iter((0..BLENDS).map(|_| {
             let mut blend = case.blend(random);
             // A disc that has a curve's swing or a dead band's must leave room for those themselves.
-            if matches!(self.seed % 6, 1 | 2) {
+            if matches!(kind_of(self.seed), 1 | 2 | 6) {
                 blend.error.0 = Complex::ZERO;
             }
             let edge = flows.choose(random).copied().unwrap_or(&day.flow);
@@ -138,15 +149,18 @@ fn lines(case: &Case, random: &mut ChaCha8Rng) -> Lines {
         Vec::from_iter((0..count).map(|_| [share(), share()]))
     };
     let (responses, buses) = (&case.period.responses, day.network.buses.len());
+    let tree = Tree::new(day).unwrap();
+    let places = tree.len() + 1 - tree.busbars.len();
     let curves = day.devices.iter().filter_map(|it| it.curve.as_deref());
     let mut lines = Lines {
-        credits: shares(buses),
+        credits: shares(places),
         ramps: shares(responses.iter().map(|it| it.ramps.len()).sum()),
         curves: shares(curves.map(|it| it.points().len() - 1).sum()),
         touches: vec![random.random_range(0.9..1.1); responses.len()],
         tangents: day.injections(&case.period, &case.cells.witnesses[0].outputs[0]),
     };
-    for span in Tree::new(day).unwrap().spans.iter().rev() {
+    lines.tangents.resize(places, Complex::ZERO);
+    for span in tree.all_spans().rev() {
         let own = lines.tangents[span.bus];
         lines.tangents[span.parent % buses] += own * f64::from(span.parent < buses);
         lines.tangents[span.bus] *= if is_wild {
@@ -254,10 +268,75 @@ fn a_limit_just_inside_any_blend_is_refused() {
     }
 }
 
+/// With no band and no error, only Dido's bound and the lines keep a mesh's flows from being exact.
+#[test]
+fn one_point_has_its_flows_round_each_loop_within_narrow_boxes() {
+    let (mut widths, mut misses) = (Vec::new(), 0);
+    for mut trial in trials().filter(|it| kind_of(it.seed) == 6) {
+        let case = &mut trial.case;
+        (case.day.band, case.period.responses) = ([1.02; 2], Vec::new());
+        case.day.devices.iter_mut().for_each(|it| it.curve = None);
+        let given = (case.day).injections(&case.period, &case.cells.witnesses[0].outputs[0]);
+        let exact = newton(&case.day.network, &given, 1.02).unwrap().voltages;
+        let (tree, mut lines) = (
+            Tree::new(&case.day).unwrap(),
+            lines(case, &mut trial.random),
+        );
+        let sent = |mesh: &mesh::Mesh, it: &mesh::Member| {
+            let own = exact[mesh
+                .members
+                .get(it.original.unwrap_or(usize::MAX))
+                .unwrap_or(it)
+                .span
+                .bus];
+            let z = Complex::new(it.span.z.p.low, it.span.z.q.low) / tree.scales[it.span.bus].low;
+            (
+                own * ((own - exact[it.span.parent]) / z).conj(),
+                own.norm_sqr(),
+            )
+        };
+        let in_loops = || {
+            let each = tree
+                .meshes
+                .iter()
+                .flat_map(|mesh| mesh.loops.iter().map(move |it| (mesh, it)));
+            each.flat_map(|(mesh, it)| it.members.iter().map(move |it| (mesh, &mesh.members[it.0])))
+        };
+        for (mesh, member) in in_loops() {
+            let (flow, w) = sent(mesh, member);
+            lines.tangents[member.span.bus] = flow / w;
+        }
+        trial.comparison.sectors[0].slices = vec![lines.clone()];
+        trial.comparison.patches.clear();
+        let flows = trial.with_boxes(|boxes| {
+            let given = boxes.given(0, given::places(0, 1)[0], &lines);
+            let own = boxes.narrow(&given, &lines, 30);
+            Ok(boxes.flows(&given, &lines, (&own.w, &own.losses), false))
+        });
+        let flows = flows.unwrap();
+        for (mesh, member) in in_loops() {
+            let (flow, Power { p, q }) = (sent(mesh, member).0, flows[member.span.bus].whole);
+            for (own, range) in [(flow.re, p), (flow.im, q)] {
+                let is_within = (range.low - SLACK..range.high + SLACK).contains(&own);
+                assert!(is_within, "seed {}: {own} in {range:?}", trial.seed);
+                let width = range.high - range.low;
+                misses += usize::from((own - range.low.midpoint(range.high)).abs() > 0.05 * width);
+                widths.push(width);
+            }
+        }
+    }
+    widths.sort_by(f64::total_cmp);
+    let median = widths[widths.len() / 2];
+    assert!(
+        median < 3e-3 && misses > 0,
+        "{median}, and {misses} off their middles"
+    );
+}
+
 #[test]
 fn one_point_with_its_own_tangents_has_next_to_no_slack() {
     let mut count = 0;
-    for mut trial in trials().filter(|it| it.seed % 6 == 0) {
+    for mut trial in trials().filter(|it| kind_of(it.seed) == 0) {
         let (case, patch) = (&mut trial.case, &mut trial.comparison.patches[0]);
         case.day.band = [1.02; 2];
         case.cells.witnesses[0].outputs[1] = case.cells.witnesses[0].outputs[0].clone();

@@ -1,20 +1,26 @@
-//! The network as trees of plain impedances, with voltages referred through the taps above them.
+//! The network as trees and meshes of plain impedances, with voltages referred through the taps above them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
-use grid::{Branch, Complex, Day};
+use grid::{Branch, Complex, Day, Opened};
 
 use super::Power;
+use super::mesh::{Member, Mesh};
 use crate::Cause;
-use crate::numbers::{Disc, Interval, max};
+use crate::numbers::{Disc, Interval, max, min, up};
 
-const NO_TREE: Cause = Cause::Malformed("it is compared, but its network is not a tree");
+const ENTRIES_PER_BUS: usize = 4;
+const NO_TREE: Cause = Cause::Malformed("its network can't be compared");
 
 /// Lists are by bus. Each split busbar but the first has a copy of the interface, after the day's buses.
+/// Or else each opened loop ends at a copy of a bus there. Nothing rests on where `grid` opens them.
 pub struct Tree {
     pub busbars: Vec<usize>,
-    /// Each is after the one that feeds it.
+    /// Those that are in no mesh. Each is after the one that feeds it.
     pub spans: Vec<Span>,
+    /// They hang from the interface.
+    pub meshes: Vec<Mesh>,
     /// Its W over its true squared voltage.
     pub scales: Vec<Interval>,
     /// What its shunts give for each unit of W.
@@ -33,6 +39,7 @@ pub struct Span {
     /// x̂. It is 0 under a regulator.
     pub compared: f64,
     pub held: Option<Held>,
+    has_tap: bool,
     pub ratings: Vec<Rating>,
 }
 
@@ -55,13 +62,20 @@ impl Tree {
         let grid::Network {
             buses, branches, ..
         } = &*day.network;
-        let count = buses.len() + day.split_busbars.len().saturating_sub(1);
-        let busbars = Vec::from_iter([0].into_iter().chain(buses.len()..count));
+        let openings = Opened::new(&day.network).ok_or(NO_TREE)?.openings;
+        let splits = day.split_busbars.len().saturating_sub(1);
+        if splits > 0 && !openings.is_empty() {
+            return Err(NO_TREE);
+        }
+        let count = buses.len() + splits + openings.len();
+        let busbars = Vec::from_iter([0].into_iter().chain(buses.len()..buses.len() + splits));
         let ends = |index: usize| {
             let busbar = day.split_busbars.iter().position(|&head| head == index);
             let own = [branches[index].from, branches[index].to];
-            own.map(|bus| match bus {
-                0 => busbars[busbar.unwrap_or(0)],
+            let opening = (openings.iter()).position(|&[a, b]| own == [a, b] || own == [b, a]);
+            own.map(|bus| match opening {
+                Some(it) if bus == openings[it][1] => buses.len() + it,
+                _ if bus == 0 => busbars[busbar.unwrap_or(0)],
                 _ => bus,
             })
         };
@@ -73,6 +87,7 @@ impl Tree {
         }
         let mut tree = Self {
             spans: Vec::new(),
+            meshes: Vec::new(),
             scales: vec![Interval::of(1.0); count],
             shunts: vec![Power::ZERO; count],
             limits: Vec::new(),
@@ -96,10 +111,77 @@ impl Tree {
             let limits = [own.v_min, own.v_max].map(|it| Interval::of(it).squared());
             tree.limits.push(limits.map(|it| it * tree.scales[bus]));
         }
+        let copies = Vec::from_iter((buses.len()..).zip(openings.iter().map(|it| it[1])));
+        for &(_, original) in &copies {
+            tree.limits.push(tree.limits[original]);
+        }
+        tree.close(&copies)?;
         Ok(tree)
     }
 
-    /// The number of buses.
+    /// Moves the spans on the ways to each copy and its original into meshes.
+    fn close(&mut self, copies: &[(usize, usize)]) -> Result<(), Cause> {
+        let mut parents = vec![None; self.len()];
+        for span in &self.spans {
+            parents[span.bus] = Some(span.parent).filter(|&it| it > 0);
+        }
+        let mut groups: Vec<BTreeSet<usize>> = Vec::new();
+        for &(copy, original) in copies {
+            let ways = [copy, original].map(|it| successors(Some(it), |&bus| parents[bus]));
+            let mut own = BTreeSet::from_iter(ways.into_iter().flatten());
+            let met = Vec::from_iter(groups.extract_if(.., |it| !it.is_disjoint(&own)));
+            own.extend(met.into_iter().flatten());
+            groups.push(own);
+        }
+        for group in groups {
+            let spans = Vec::from_iter(self.spans.extract_if(.., |it| group.contains(&it.bus)));
+            let buses = Vec::from_iter(spans.iter().map(|it| it.bus));
+            let find = |bus: usize| buses.iter().position(|&it| it == bus);
+            let members = Vec::from_iter(spans.into_iter().map(|span| {
+                let highest = self.limits[span.bus][1].sqrt();
+                let currents = span
+                    .ratings
+                    .iter()
+                    .map(|it| highest * it.offset.size() + it.current);
+                Member {
+                    parent: find(span.parent),
+                    original: copies
+                        .iter()
+                        .find(|it| it.0 == span.bus)
+                        .and_then(|it| find(it.1)),
+                    most_loss: up(currents
+                        .map(|it| it.squared().high)
+                        .fold(f64::INFINITY, min)),
+                    span,
+                }
+            }));
+            let is_plain = |it: &Member| it.span.compared > 0.0 && it.most_loss.is_finite();
+            if group.contains(&0) || !members.iter().all(is_plain) {
+                return Err(NO_TREE);
+            }
+            let mesh = Mesh::new(members);
+            let mut in_loops = mesh.loops.iter().flat_map(|it| &it.members);
+            if in_loops.any(|it| mesh.members[it.0].span.has_tap) {
+                return Err(NO_TREE);
+            }
+            self.meshes.push(mesh);
+        }
+        Ok(())
+    }
+
+    /// Those in meshes too, each after the one that feeds it.
+    pub fn all_spans(&self) -> impl DoubleEndedIterator<Item = &Span> {
+        let members = self.meshes.iter().flat_map(|it| &it.members);
+        members.map(|it| &it.span).chain(&self.spans)
+    }
+
+    /// About what a round costs, as a number of buses.
+    pub fn effort(&self) -> usize {
+        let entries = self.meshes.iter().map(|it| it.members.len().pow(2));
+        self.len() + entries.sum::<usize>() / ENTRIES_PER_BUS
+    }
+
+    /// The number of buses and copies.
     pub fn len(&self) -> usize {
         self.scales.len()
     }
@@ -127,7 +209,10 @@ impl Tree {
         if !each.clone().all(is_alike) || regulator.is_some() && !is_plain {
             return Err(NO_TREE);
         }
-        let (turns, limits) = (Disc::of(tap).norm_sqr(), &network.buses[bus]);
+        let (turns, limits) = (
+            Disc::of(tap).norm_sqr(),
+            &network.buses[network.branches[first].to],
+        );
         self.scales[bus] = match regulator {
             Some(it) if it.band[0] < limits.v_min || it.band[1] > limits.v_max => {
                 return Err(Cause::Limit(format!("the voltage of {}", limits.name)));
@@ -181,6 +266,7 @@ impl Tree {
                 middle: it.square(),
                 band: Interval::new(it.band[0], it.band[1]).squared(),
             }),
+            has_tap: tap != Complex::ONE,
             ratings,
         });
         Ok(())

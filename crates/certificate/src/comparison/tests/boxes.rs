@@ -3,6 +3,7 @@
 use super::super::inputs::{SLICES, Slice};
 use super::super::plan::pulled;
 use super::super::span::Spans;
+use super::super::tree::Row;
 use super::super::{Prover, Scene};
 use super::*;
 
@@ -64,7 +65,7 @@ fn enclose(case: &Case, slice: Slice, rounds: usize, has_errors: bool) -> Option
     Some(all)
 }
 
-/// Checks blends in one random slice. Gives how many had lawful voltages, and so had to be in their boxes.
+/// Checks blends in one random slice. Gives how many had lawful voltages and lawful currents in their meshes, and so had to be in their boxes.
 fn check(case: &mut Case, has_errors: bool) -> usize {
     let points = Vec::from_iter(
         (0..WITNESSES).map(|slot| pulled(slot, *[0.0, 0.6].choose(&mut case.random).unwrap())),
@@ -97,10 +98,14 @@ fn check(case: &mut Case, has_errors: bool) -> usize {
             &shares,
             has_errors,
         );
-        if solved
-            .voltages
-            .iter()
-            .any(|it| !(0.8..=1.2).contains(&it.norm()))
+        let is_overloaded = |it: &Row| {
+            it.is_meshed && case.day.network.branches[it.branch].loading(&solved.voltages) > 1.0
+        };
+        if case.tree.rows.iter().any(is_overloaded)
+            || solved
+                .voltages
+                .iter()
+                .any(|it| !(0.8..=1.2).contains(&it.norm()))
         {
             continue;
         }
@@ -157,14 +162,23 @@ fn check(case: &mut Case, has_errors: bool) -> usize {
     checked
 }
 
+fn check_all(has_errors: bool) {
+    let mut checked = [0; 2];
+    for mut case in cases(true) {
+        checked[usize::from(case.day.network.core > 1)] += check(&mut case, has_errors);
+    }
+    assert!(
+        checked.iter().all(|&it| it > 3000),
+        "only {checked:?} were checked"
+    );
+}
+
 #[test]
 fn under_errors_each_voltage_and_current_is_within_the_blend_of_the_boxes() {
-    let checked: usize = cases(true).map(|mut case| check(&mut case, true)).sum();
-    assert!(checked > 3000, "only {checked} were checked");
+    check_all(true);
 }
 
 #[test]
 fn with_no_error_the_exchange_is_too() {
-    let checked: usize = cases(true).map(|mut case| check(&mut case, false)).sum();
-    assert!(checked > 3000, "only {checked} were checked");
+    check_all(false);
 }

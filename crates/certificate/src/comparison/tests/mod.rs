@@ -3,7 +3,7 @@
 mod boxes;
 mod proofs;
 
-use grid::testing::curved_area;
+use grid::testing::{curved_area, curved_rings};
 use grid::{Area, Complex, Conditions, Day, Period, PowerFlow, narrow, widen};
 use num_complex::Complex32;
 use rand::seq::IndexedRandom;
@@ -16,6 +16,8 @@ use super::tree::Tree;
 use crate::{follow_curves, power_range};
 
 const SEEDS: u64 = 400;
+/// As many again have closed rings.
+const WITH_RINGS: std::ops::Range<u64> = SEEDS..2 * SEEDS;
 /// The centre, a ring, and two poles.
 const WITNESSES: usize = 9;
 const POLES: [usize; 2] = [7, 8];
@@ -40,13 +42,19 @@ struct Solved {
 
 /// With `is_wide`, their limits hardly bind.
 fn cases(is_wide: bool) -> impl Iterator<Item = Case> {
-    (0..SEEDS).filter_map(move |seed| Case::new(seed, is_wide))
+    (0..SEEDS)
+        .chain(WITH_RINGS)
+        .filter_map(move |seed| Case::new(seed, is_wide))
 }
 
 impl Case {
     fn new(seed: u64, is_wide: bool) -> Option<Self> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let area = Area::parse(&curved_area(seed)).ok()?;
+        let files = match WITH_RINGS.contains(&seed) {
+            true => curved_rings(seed),
+            false => curved_area(seed),
+        };
+        let area = Area::parse(&files).ok()?;
         let mut day = area.day(&Conditions::new(area.forecast.start, 1)).unwrap();
         day.is_compared().then_some(())?;
         for branch in day.network.branches.iter_mut().filter(|_| seed % 5 > 1) {
@@ -57,7 +65,12 @@ impl Case {
         for bus in day.network.buses.iter_mut().filter(|_| is_wide) {
             (bus.v_min, bus.v_max) = (0.8, 1.2);
         }
-        for branch in day.network.branches.iter_mut().filter(|_| seed % 5 == 1) {
+        for branch in day
+            .network
+            .branches
+            .iter_mut()
+            .filter(|_| seed % 5 == 1 && seed < SEEDS)
+        {
             branch.limits = [if branch.from == 0 {
                 f64::INFINITY
             } else {

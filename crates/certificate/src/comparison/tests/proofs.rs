@@ -1,7 +1,8 @@
 //! What a whole proof says is true of its blends. Most witnesses break limits, so their pulls end on those.
 
 use super::super::Prover;
-use super::super::plan::pulled;
+use super::super::inputs::Fit;
+use super::super::plan::{Patch, Plan, pulled};
 use super::*;
 use crate::physics::Proof;
 use crate::polygon::dot;
@@ -30,8 +31,9 @@ fn proofs() -> Vec<(Case, Proof, Prover)> {
         Some((case, proof.ok()?, prover))
     };
     let all = Vec::from_iter(cases(false).filter_map(prove));
-    for kind in 0..5 {
-        let count = all.iter().filter(|it| it.0.seed % 5 == kind).count();
+    for kind in 0..6 {
+        let is_own = |seed: u64| kind == if seed < SEEDS { seed % 5 } else { 5 };
+        let count = all.iter().filter(|it| is_own(it.0.seed)).count();
         assert!(count >= 10, "only {count} of kind {kind} are proved");
     }
     all
@@ -76,6 +78,45 @@ fn every_blend_keeps_every_limit_and_errors_move_it_no_further_than_the_drift() 
     assert!(
         nearest > -1e-3,
         "no blend came nearer than {nearest} to a limit"
+    );
+}
+
+#[test]
+fn each_witness_makes_the_exchange_on_record() {
+    for (mut case, proof, _) in proofs() {
+        for (slot, end) in (0..WITNESSES).flat_map(|it| [(it, 0), (it, 1)]) {
+            let (vertex, shares) = (proof.vertex(slot), vec![end as f64; case.tree.busbars]);
+            let solved = case.solve(&[(&pulled(slot, vertex.pull), 1.0)], &shares, false);
+            let off = solved.exchange * case.day.network.base_mva - vertex.exchange[end];
+            assert!(off.norm() <= vertex.error_mva, "seed {}: {off}", case.seed);
+        }
+    }
+}
+
+/// Evidence stores guides, so these lines are part of its format. Once that is released, a new rule needs a new format.
+#[test]
+fn the_lines_that_some_guides_stand_for_never_change() {
+    let mut text = String::new();
+    for case in cases(false).filter(|it| it.seed % SEEDS < 20) {
+        let patch = |(fit, slices)| Patch {
+            points: Vec::new(),
+            guides: vec![pulled(1, 0.0), pulled(2, 0.25), pulled(3, 0.5)],
+            fit,
+            slices,
+            rounds: 1,
+        };
+        let plan = Plan {
+            patches: [(Fit::Limits, 1), (Fit::Even, 3), (Fit::Extremes, 2)]
+                .map(patch)
+                .to_vec(),
+            ..Plan::default()
+        };
+        let claim = plan.claim((&case.day, &case.period), (WITNESSES, &mut case.reader()));
+        text += &format!("{:?}", claim.unwrap());
+    }
+    assert_eq!(
+        summary::Digest::of(text.as_bytes()).to_string(),
+        "bf8fe03d82ff5cadf14f697a743fcb71794bb722f6cf52ff1495f37ea6128d2c"
     );
 }
 

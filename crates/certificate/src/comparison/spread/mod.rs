@@ -1,5 +1,7 @@
 //! How far two solutions within the hull can be apart. That gives uniqueness, the drift and the play.
 
+mod meshed;
+
 use super::given::{Doubt, Given, Ramp};
 use super::tree::{Row, Tree};
 
@@ -28,12 +30,16 @@ pub fn spread(
         rows: vec![State::default(); tree.rows.len()],
     };
     for _ in 0..MOST_ROUNDS {
-        let [p, q] = spread.up();
+        let ([mut p, mut q], mut meshes_hold) = (spread.up(), true);
+        for (mesh, first) in tree.meshes() {
+            let (added, holds) = spread.up_mesh(mesh, first);
+            (p, q, meshes_hold) = (p + added[0], q + added[1], meshes_hold && holds);
+        }
         let (curves, holds) = spread.compare();
         if !(p + q + curves).is_finite() {
             break;
         }
-        if holds {
+        if holds && meshes_hold {
             return Some([p, q + curves].map(|it| it * ROUNDING));
         }
     }
@@ -46,6 +52,8 @@ struct Slopes {
     own: [f64; 3],
     /// Those of its L against P, Q, the discs and W.
     loss: [f64; 4],
+    /// Its greatest current, and its least voltage.
+    extremes: [f64; 2],
 }
 
 impl Slopes {
@@ -87,6 +95,7 @@ impl Slopes {
             ]
             .map(|it| it * ROUNDING),
             loss: [2.0 * p, 2.0 * q, 2.0 * square.sqrt(), square * per_w].map(|it| it * per_w),
+            extremes: [(square * per_w).sqrt(), w.sqrt()],
         }
     }
 }
@@ -102,6 +111,11 @@ struct State {
     slope: f64,
     /// δ − 2X̂η.
     met: f64,
+    /// In a mesh: how far it and its laterals differ in P, Q, the discs and the curves.
+    injected: [f64; 4],
+    /// There too, the guesses for its L, and for the Φ of a copy's loop.
+    loss: f64,
+    area: f64,
 }
 
 struct Spread<'a> {
@@ -126,6 +140,12 @@ impl Spread<'_> {
             (p, q) = (p + own_p + in_p, q + own_q + in_q);
             (radius, curves) = (radius + doubt.radius, curves + own_curves);
             slope += if state.met >= 0.0 { slopes.own[2] } else { 0.0 };
+            if row.is_meshed {
+                state.injected = [p, q, radius, curves];
+                (state.constant, state.slope) = (constant, slope);
+                added = [added[0] + own_p, added[1] + own_q];
+                continue;
+            }
             let [by_p, by_q, by_radius, by_w] = slopes.loss;
             let loss = by_p * p + by_q * (q + curves) + by_radius * radius + by_w * state.apart;
             let [r, x, size, square] =
@@ -160,10 +180,12 @@ impl Spread<'_> {
     fn compare(&mut self) -> (f64, bool) {
         let mut path = vec![0.0; self.tree.depth + 1];
         for (row, state) in self.tree.rows.iter().zip(&mut self.rows) {
-            let above = path[row.depth - 1];
-            state.constant += state.slope * above;
-            state.met =
-                dead_band(row).unwrap_or(above + state.step - reactance(row) * state.constant);
+            if !row.is_meshed {
+                let above = path[row.above];
+                state.constant += state.slope * above;
+                state.met =
+                    dead_band(row).unwrap_or(above + state.step - reactance(row) * state.constant);
+            }
             path[row.depth] = state.met;
         }
         path.fill(0.0);
@@ -177,11 +199,14 @@ impl Spread<'_> {
         {
             let needed = std::mem::take(&mut path[row.depth]) + slopes.own[2] * state.met.max(0.0);
             state.constant = state.constant.max(needed);
-            path[row.depth - 1] += state.constant;
+            path[row.above] += state.constant;
+        }
+        for (mesh, first) in self.tree.meshes() {
+            self.rise_mesh(mesh, first);
         }
         let (total, mut holds) = (std::mem::take(&mut path[0]), true);
         for (row, state) in self.tree.rows.iter().zip(&mut self.rows) {
-            let found = path[row.depth - 1] + state.step + reactance(row) * state.constant;
+            let found = path[row.above] + state.step + reactance(row) * state.constant;
             path[row.depth] = dead_band(row).unwrap_or(found);
             holds &= path[row.depth] * ROUNDING < state.apart;
             state.apart = path[row.depth] * GROWTH + LEAST;
@@ -190,9 +215,9 @@ impl Spread<'_> {
     }
 }
 
-/// 2x̂.
+/// 2x̂, where no matrix has it.
 fn reactance(row: &Row) -> f64 {
-    2.0 * f64::from(row.x.max(0.0))
+    2.0 * f64::from(row.x.max(0.0)) * f64::from(!row.is_meshed)
 }
 
 /// How far a held bus's W may be from the middle.

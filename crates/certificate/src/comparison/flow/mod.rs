@@ -1,10 +1,13 @@
 //! Plain power flows of a block, in lanes. They choose the lines and steer dispatch, and no bound rests on them.
 
+mod meshed;
+
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::Scene;
 use super::span::{Span, Spans, at_least, within};
 use crate::exact::fused;
+use meshed::Meshed;
 
 /// A shorter step in W says nothing of a curve's slope.
 const LEAST_STEP: f32 = 2e-5;
@@ -18,6 +21,7 @@ pub struct Flow {
     sites: Vec<Spans>,
     /// By depth.
     sums: Vec<Sums>,
+    meshed: Meshed,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -47,6 +51,9 @@ impl Flow {
         self.rows
             .resize(self.rows.len().max(scene.rows.len()), State::default());
         self.sums.resize(scene.tree.depth + 1, Sums::default());
+        if let Some(mesh) = &scene.block.mesh {
+            self.meshed.begin(mesh);
+        }
         for (index, state) in self.rows[..scene.rows.len()].iter_mut().enumerate() {
             state.w = scene.top[1];
             let ramps = &scene.given.ramps[scene.fixed[index].ramps.clone()];
@@ -82,6 +89,9 @@ impl Flow {
     pub fn step(&mut self, scene: Scene) -> Spans {
         dispatch!(simd => {
             self.up(simd, scene);
+            if let Some(mesh) = &scene.block.mesh {
+                self.up_mesh(scene, mesh);
+            }
             self.down(simd, scene)
         })
     }
@@ -90,6 +100,8 @@ impl Flow {
     fn up<S: Simd>(&mut self, simd: S, scene: Scene) {
         let zero = F32::splat(simd, 0.0);
         self.sums[0] = Sums::default();
+        // What the last row left for its parent, in the order of `Sums`.
+        let mut next = [zero; 5];
         let rows = scene.rows.iter().zip(scene.fixed).zip(&mut self.rows);
         for ((row, fixed), state) in rows.rev() {
             let (w, [in_p, in_q]) = (state.w.load(simd), fixed.ranges[0]);
@@ -116,23 +128,41 @@ impl Flow {
                 state.last = [w.into(), curves.into(), slope.into()];
                 constant = fused(w, -slope, curves);
             }
-            if row.has_children {
+            let [next_p, next_q, next_curves, next_constant, next_slope] =
+                std::mem::replace(&mut next, [zero; 5]);
+            (p, q, curves) = (p + next_p, q + next_q, curves + next_curves);
+            (constant, slope) = (constant + next_constant, slope + next_slope);
+            if row.has_others {
                 let below = &mut self.sums[row.depth];
                 let sent = Span::take(simd, &mut below.sent);
                 (p, q) = (p + sent.low, q + sent.high);
-                if fixed.is_curved {
+                if fixed.are_others_curved {
                     let response = Span::take(simd, &mut below.response);
                     (constant, slope) = (constant + response.low, slope + response.high);
                     curves += std::mem::take(&mut below.curves).load(simd);
                 }
             }
+            if row.is_meshed {
+                (state.sent, state.curves) = ([p.into(), q.into()], curves.into());
+                state.response = [constant.into(), slope.into()];
+                continue;
+            }
             let all = q + curves;
             let loss = fused(p, p, all * all) / w;
             state.sent = [p.into(), all.into()];
-            let step = fused(p, 2.0 * row.r, fused(q, 2.0 * row.x, loss * -row.square));
+            let uncompared = if row.x < 0.0 { all } else { q };
+            let step = fused(
+                p,
+                2.0 * row.r,
+                fused(uncompared, 2.0 * row.x, loss * -row.square),
+            );
             state.step.store(step);
-            let above = &mut self.sums[row.depth - 1];
-            Span::new(fused(loss, -row.r, p), fused(loss, -row.x, q)).add_to(&mut above.sent);
+            let passed = Span::new(fused(loss, -row.r, p), fused(loss, -row.x, q));
+            let above = &mut self.sums[row.above];
+            match row.is_next {
+                true => [next[0], next[1]] = [passed.low, passed.high],
+                false => passed.add_to(&mut above.sent),
+            }
             if fixed.is_curved {
                 let response = match row.held {
                     Some([middle, _]) => Span::new(fused(slope, middle[0], constant), zero),
@@ -143,9 +173,13 @@ impl Flow {
                     }
                 };
                 response.store(&mut state.response);
-                response.add_to(&mut above.response);
-                above.curves.accumulate(curves);
                 state.curves.store(curves);
+                if row.is_next {
+                    [next[2], next[3], next[4]] = [curves, response.low, response.high];
+                } else {
+                    response.add_to(&mut above.response);
+                    above.curves.accumulate(curves);
+                }
             }
         }
     }
@@ -155,18 +189,29 @@ impl Flow {
         let Sums { sent, curves, .. } = std::mem::take(&mut self.sums[0]);
         // Going down, each depth's `curves` has the W of its last row.
         self.sums[0].curves = scene.top[1];
+        let mut w = scene.top[1].load(simd);
         let rows = scene.rows.iter().zip(scene.fixed).zip(&mut self.rows);
         for ((row, fixed), state) in rows {
-            let above = self.sums[row.depth - 1].curves.load(simd);
-            let mut w = above + state.step.load(simd);
-            if fixed.is_curved {
+            let above = if row.is_next {
+                w
+            } else {
+                self.sums[row.above].curves.load(simd)
+            };
+            w = above + state.step.load(simd);
+            if fixed.is_curved && !row.is_meshed {
                 let response = Span::load(simd, &state.response);
-                w = fused(fused(above, response.high, response.low), 2.0 * row.x, w);
+                w = fused(
+                    fused(above, response.high, response.low),
+                    2.0 * row.x.max(0.0),
+                    w,
+                );
             }
             if let Some([middle, _]) = row.held {
                 w = F32::splat(simd, middle[0]);
             }
-            self.sums[row.depth].curves.store(w);
+            if row.has_others {
+                self.sums[row.depth].curves.store(w);
+            }
             let least = F32::splat(simd, WILDEST[0] * row.limits[0]);
             state
                 .w

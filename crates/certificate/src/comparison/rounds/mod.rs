@@ -3,14 +3,17 @@
 //! Each row's slack covers the rounding of its flows, as a share of their size, and its noise that of its inputs.
 //! Whatever overflows or isn't a number reaches the interface through the sums, and fails there.
 
+mod meshed;
+
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::Scene;
-use super::given::Ramp;
-use super::lines::Lines;
+use super::given::{Fixed, Ramp};
+use super::lines::{Line, Lines};
 use super::span::{Span, Spans, UNIT};
 use super::tree::Row;
 use crate::exact::fused;
+use meshed::Meshed;
 
 /// No box that counts has wider flows, or a lower W.
 const WIDEST: f32 = 1e9;
@@ -29,6 +32,7 @@ pub struct Rounds {
     is_sound: F32s,
     /// Whether the box is still the voltage limits.
     is_first: bool,
+    meshed: Meshed,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -37,6 +41,8 @@ pub struct State {
     pub w: Spans,
     /// After [`Rounds::measure`], the ranges of its P and Q, without the errors' discs.
     pub sent: [Spans; 2],
+    /// In a mesh, the range of what its curves and its laterals' give.
+    curves: Spans,
     /// The range of u's step.
     step: Spans,
     /// The bounds on the curves' flow are constants plus slopes times the parent's `met`. Then they are the constants alone.
@@ -68,6 +74,9 @@ impl Rounds {
         self.sums.resize(scene.tree.depth + 1, Sums::default());
         self.voltages.resize(scene.tree.depth + 1, Spans::default());
         (self.is_sound, self.is_first) = (F32s::splat(1.0), true);
+        if let Some(mesh) = &scene.block.mesh {
+            self.meshed.begin(scene, mesh);
+        }
         dispatch!(simd => {
             for (site, [p, q]) in self.sites[..count].iter_mut().enumerate() {
                 (*p, *q) = ([columns[site]; 2], [columns[count + site]; 2]);
@@ -112,6 +121,9 @@ impl Rounds {
     pub fn compare(&mut self, scene: Scene, lines: &Lines, has_errors: bool) -> [Spans; 2] {
         dispatch!(simd => {
             let (p, q) = self.up::<_, false>(simd, scene, lines, has_errors);
+            if let Some(mesh) = &scene.block.mesh {
+                self.meet_mesh(scene, mesh);
+            }
             self.meet(simd, scene, has_errors);
             let q = (q + self.repair(simd, scene, lines)).loosened(2.0 * UNIT);
             [[p.low.into(), p.high.into()], [q.low.into(), q.high.into()]]
@@ -126,20 +138,28 @@ impl Rounds {
     /// Step 4.
     pub fn narrow(&mut self, scene: Scene, has_errors: bool) {
         self.is_first = false;
+        if let Some(mesh) = &scene.block.mesh {
+            self.narrow_mesh(mesh);
+        }
         dispatch!(simd => {
             let mut is_sound = self.is_sound.load(simd).simd_eq(1.0);
             self.voltages[0] = *scene.top;
+            let mut w = Span::load(simd, scene.top);
             for ((row, fixed), state) in scene.rows.iter().zip(scene.fixed).zip(&mut self.rows) {
-                let above = Span::load(simd, &self.voltages[row.depth - 1]);
-                let mut w = (above + Span::load(simd, &state.step)).loosened(3.0 * UNIT);
-                if fixed.is_curved {
+                if !row.is_next {
+                    w = Span::load(simd, &self.voltages[row.above]);
+                }
+                w = (w + Span::load(simd, &state.step)).loosened(3.0 * UNIT);
+                if fixed.is_curved && !row.is_meshed {
                     let curves = Span::load(simd, &state.constants);
                     w = w.plus(curves, 2.0 * row.x.max(0.0)).loosened(3.0 * UNIT);
                 }
                 if let Some(held) = row.held {
                     w = Span::splat(simd, held[usize::from(has_errors)]);
                 }
-                w.store(&mut self.voltages[row.depth]);
+                if row.has_others {
+                    w.store(&mut self.voltages[row.depth]);
+                }
                 is_sound &= w.low.simd_gt(LEAST_W);
                 Span::new(w.low.min(row.limits[1]), w.high.max(row.limits[0])).store(&mut state.w);
             }
@@ -157,6 +177,8 @@ impl Rounds {
         has_errors: bool,
     ) -> (Span<S>, Span<S>) {
         let (zero, first) = (Span::splat(simd, [0.0; 2]), scene.fixed[0].ramps.start);
+        // What the last row left for its parent, in the order of `Sums`.
+        let mut next = [zero; 6];
         let rows = scene.rows.iter().zip(scene.fixed);
         for ((row, fixed), (state, line)) in rows.zip(self.rows.iter_mut().zip(&lines.rows)).rev() {
             let (w, [in_p, in_q]) = (
@@ -181,13 +203,21 @@ impl Rounds {
                 );
             }
             let below = &mut self.sums[row.depth];
-            if row.has_children {
+            if row.has_others {
                 (p, q) = (
                     p + Span::take(simd, &mut below.p),
                     q + Span::take(simd, &mut below.q),
                 );
             }
-            let (mut curves, mut plain, mut constants, mut slopes) = (zero, zero, zero, zero);
+            let [
+                next_p,
+                next_q,
+                mut curves,
+                mut plain,
+                mut constants,
+                mut slopes,
+            ] = std::mem::replace(&mut next, [zero; 6]);
+            (p, q) = (p + next_p, q + next_q);
             let mut size = p.size() + q.size();
             if fixed.is_curved {
                 let shares = &lines.ramps[fixed.ramps.start - first..];
@@ -210,7 +240,7 @@ impl Rounds {
                         (constants, slopes) = (constants + own_constants, slopes + own_slopes);
                     }
                 }
-                if row.has_children {
+                if fixed.are_others_curved {
                     curves = curves + Span::take(simd, &mut below.curves);
                     plain = plain + Span::take(simd, &mut below.plain);
                     if !IS_LAST {
@@ -221,6 +251,14 @@ impl Rounds {
                 size += curves.size();
             }
             (p, q) = (p.widened(size * row.slack), q.widened(size * row.slack));
+            if row.is_meshed {
+                p.store(&mut state.sent[0]);
+                q.store(&mut state.sent[1]);
+                curves.store(&mut state.curves);
+                constants.store(&mut state.constants);
+                slopes.store(&mut state.slopes);
+                continue;
+            }
             let (mut all, mut credited) = (q, q);
             if fixed.is_curved {
                 let credits = Span::load(simd, &line.credits);
@@ -230,26 +268,20 @@ impl Rounds {
                     fused(curves.high - plain.high, credits.high, plain.high),
                 );
             }
-            let (most_p, most_q) = (p.size(), credited.size());
-            let (mut square, tangent) =
-                (fused(most_p, most_p, most_q * most_q), line.size.load(simd));
-            let mut off = tangent * w.high;
-            if has_errors {
-                let most = square.sqrt() + fixed.radius;
-                (square, off) = (most * most, off + 2.0 * fixed.radius);
-            }
-            let touched = p.least_times(line.tangent[0].load(simd))
-                + all.least_times(line.tangent[1].load(simd));
-            let loss = Span::new(
-                fused(tangent, -off, touched * 2.0),
-                square * (1.0 + row.slack) / w.low,
+            let loss = loss((row, fixed, line), [p, credited, all], w, has_errors);
+            let (above, passed) = (
+                &mut self.sums[row.above],
+                [p.plus(loss, -row.r), q.plus(loss, -row.x)],
             );
-            let above = &mut self.sums[row.depth - 1];
-            p.plus(loss, -row.r).add_to(&mut above.p);
-            q.plus(loss, -row.x).add_to(&mut above.q);
-            if fixed.is_curved {
-                curves.add_to(&mut above.curves);
-                plain.add_to(&mut above.plain);
+            if row.is_next {
+                next = [passed[0], passed[1], curves, plain, zero, zero];
+            } else {
+                passed[0].add_to(&mut above.p);
+                passed[1].add_to(&mut above.q);
+                if fixed.is_curved {
+                    curves.add_to(&mut above.curves);
+                    plain.add_to(&mut above.plain);
+                }
             }
             if IS_LAST {
                 p.store(&mut state.sent[0]);
@@ -266,9 +298,16 @@ impl Rounds {
                 let (constants, slopes) = eliminated(row, (constants, slopes), step, has_errors);
                 constants.store(&mut state.constants);
                 slopes.store(&mut state.slopes);
-                constants.add_to(&mut above.constants);
-                slopes.add_to(&mut above.slopes);
+                if row.is_next {
+                    [next[4], next[5]] = [constants, slopes];
+                } else {
+                    constants.add_to(&mut above.constants);
+                    slopes.add_to(&mut above.slopes);
+                }
             }
+        }
+        if let Some(mesh) = &scene.block.mesh {
+            self.up_mesh((scene, mesh), lines, has_errors, IS_LAST);
         }
         let top = std::mem::take(&mut self.sums[0]);
         let (p, q) = (Span::load(simd, &top.p), Span::load(simd, &top.q));
@@ -282,14 +321,21 @@ impl Rounds {
     #[inline(always)]
     fn meet<S: Simd>(&mut self, simd: S, scene: Scene, has_errors: bool) {
         self.voltages[0] = [scene.top[1], scene.top[0]];
+        let mut met = Span::load(simd, &self.voltages[0]);
         for ((row, fixed), state) in scene.rows.iter().zip(scene.fixed).zip(&mut self.rows) {
             if !fixed.is_curved {
                 continue;
             }
-            let (above, step) = (
-                Span::load(simd, &self.voltages[row.depth - 1]),
-                Span::load(simd, &state.step),
-            );
+            if row.is_meshed {
+                (self.voltages[row.depth], met) = (state.met, Span::load(simd, &state.met));
+                continue;
+            }
+            let above = if row.is_next {
+                met
+            } else {
+                Span::load(simd, &self.voltages[row.above])
+            };
+            let step = Span::load(simd, &state.step);
             let (constants, slopes) = (
                 Span::load(simd, &state.constants),
                 Span::load(simd, &state.slopes),
@@ -299,7 +345,7 @@ impl Rounds {
                 fused(above.high, slopes.high, constants.high),
             );
             flows.store(&mut state.constants);
-            let met = match row.held {
+            met = match row.held {
                 Some(held) => swapped(Span::splat(simd, held[usize::from(has_errors)])),
                 None => {
                     let stepped = (above + swapped(step)).loosened(-3.0 * UNIT);
@@ -308,20 +354,25 @@ impl Rounds {
                         .loosened(-3.0 * UNIT)
                 }
             };
-            met.store(&mut state.met);
-            met.store(&mut self.voltages[row.depth]);
+            if !fixed.ramps.is_empty() {
+                met.store(&mut state.met);
+            }
+            if fixed.are_others_curved {
+                met.store(&mut self.voltages[row.depth]);
+            }
         }
     }
 
     /// Moves each flow out until its η meets lemma 2. Gives the sums of η.
     #[inline(always)]
     fn repair<S: Simd>(&mut self, simd: S, scene: Scene, lines: &Lines) -> Span<S> {
-        let first = scene.fixed[0].ramps.start;
+        let (zero, first) = (Span::splat(simd, [0.0; 2]), scene.fixed[0].ramps.start);
+        let mut next = zero;
         for ((row, fixed), state) in scene.rows.iter().zip(scene.fixed).zip(&mut self.rows).rev() {
             if !fixed.is_curved {
                 continue;
             }
-            let mut needed = Span::splat(simd, [0.0; 2]);
+            let mut needed = zero;
             if !fixed.ramps.is_empty() {
                 let (met, shares) = (
                     swapped(Span::load(simd, &state.met)),
@@ -332,17 +383,42 @@ impl Rounds {
                 }
                 needed = needed.loosened(row.slack);
             }
-            if row.has_children {
+            if fixed.are_others_curved {
                 needed = needed + Span::take(simd, &mut self.sums[row.depth].curves);
             }
-            let flows = Span::load(simd, &state.constants).holding(needed);
+            let flows = Span::load(simd, &state.constants).holding(needed + next);
             flows.store(&mut state.constants);
-            flows
-                .loosened(row.slack)
-                .add_to(&mut self.sums[row.depth - 1].curves);
+            next = flows.loosened(row.slack);
+            if !row.is_next {
+                std::mem::replace(&mut next, zero).add_to(&mut self.sums[row.above].curves);
+            }
         }
         Span::take(simd, &mut self.sums[0].curves)
     }
+}
+
+/// The range of L, from that of P, and those of Q with its credits and by the lines.
+#[inline(always)]
+fn loss<S: Simd>(
+    (row, fixed, line): (&Row, &Fixed, &Line),
+    [p, credited, all]: [Span<S>; 3],
+    w: Span<S>,
+    has_errors: bool,
+) -> Span<S> {
+    let simd = w.low.simd;
+    let (most_p, most_q) = (p.size(), credited.size());
+    let (mut square, tangent) = (fused(most_p, most_p, most_q * most_q), line.size.load(simd));
+    let mut off = tangent * w.high;
+    if has_errors {
+        let most = square.sqrt() + fixed.radius;
+        (square, off) = (most * most, off + 2.0 * fixed.radius);
+    }
+    let touched =
+        p.least_times(line.tangent[0].load(simd)) + all.least_times(line.tangent[1].load(simd));
+    Span::new(
+        fused(tangent, -off, touched * 2.0),
+        square * (1.0 + row.slack) / w.low,
+    )
 }
 
 #[inline(always)]

@@ -1,0 +1,136 @@
+//! Whole summaries of areas that are proved by comparison networks.
+
+use std::path::Path;
+
+use certificate::{Evidence, Method, check_by};
+use grid::testing::{curved_area, curved_rings};
+use grid::{Area, AreaFiles, Conditions, Day, Edition};
+use summary::Summary;
+
+use crate::judge::{assert_safe, full, slice};
+use crate::stored::check_both;
+
+/// A ring, with Q(U) in two streets and Q(P) in a third. The ceiling, a rating and the curves' knees all lie within reach.
+fn files(reactance: f64, is_closed: bool) -> AreaFiles {
+    let buses = (2..=9).map(|bus| format!("{bus} 1 0.3 0.1 0 0 1 1 0 20 1 1.06 0.94;\n"));
+    let ring = [
+        (1, 2, 0.03),
+        (2, 3, 0.05),
+        (3, 4, 0.02),
+        (1, 6, 0.04),
+        (6, 5, 0.06),
+        (4, 5, 0.03),
+    ];
+    let ring = ring[..5 + usize::from(is_closed)]
+        .iter()
+        .map(|&(from, to, r)| (from, to, r, 0.04));
+    let streets = [
+        (3, 7, 0.05, 0.1),
+        (5, 8, 0.08, 0.15),
+        (4, 9, 0.04, reactance),
+    ];
+    let branches = (ring.chain(streets))
+        .map(|(from, to, r, x)| format!("{from} {to} {r} {x} 0.001 4.5 0 0 0 0 1 -360 360;\n"));
+    let q_of_u = "0.93:0.6 0.97:0 1.03:0 1.07:-0.6";
+    AreaFiles {
+        settings: "id = 'a'\noperator = 'op'\nnetwork = 'network.m'\ninterface_voltage_pu = [1.015, 1.035]\n\
+                   forecast_error = { load = 0.05, solar = 0.1 }\n"
+            .into(),
+        network: format!(
+            "mpc.version = '2'; mpc.baseMVA = 10;\nmpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9;\n{}];\n\
+             mpc.gen = [1 0 0 99 -99 1.02 10 1 99 -99];\nmpc.branch = [\n{}];\n",
+            String::from_iter(buses),
+            String::from_iter(branches)
+        )
+        .into(),
+        devices: Some(
+            format!(
+                "id,bus,kind,p_mw,q_mvar,e_mwh,soc,profile,q_of_u,q_of_p\n\
+                 east,7,solar,2,,,,sun,{q_of_u},\nwest,8,solar,2,,,,sun,{q_of_u},\n\
+                 barn,9,solar,1,,,,sun,{q_of_u},\nfarm,9,solar,2,,,,sun,,1:0 2:-0.9\n\
+                 store,6,battery,3,2,12,0.5,,,\n"
+            )
+            .into(),
+        ),
+        profiles: "time,sun\n2027-06-01T10:00:00Z,0.9\n2027-06-01T10:15:00Z,0.6\n".into(),
+    }
+}
+
+fn day_of(files: &AreaFiles, periods: usize) -> Day {
+    let area = Area::parse(files).unwrap();
+    (area.day(&Conditions::new(area.forecast.start, periods))).unwrap()
+}
+
+/// Its set's area in the first period, once power flows and the verifier have confirmed the summary.
+fn confirmed_area(day: &Day) -> f64 {
+    assert!(day.is_compared());
+    let certified = full(day).unwrap();
+    assert_safe(day, &certified, 6);
+    let (summary, evidence) = certified.into_parts();
+    let area = slice(&summary.periods[0], &[1.0]).area();
+    check_both(day, summary, evidence).unwrap();
+    area
+}
+
+#[test]
+fn a_closed_ring_has_a_larger_set_than_its_edges_would_prove() {
+    let (files, day) = (files(0.1, true), day_of(&files(0.1, true), 2));
+    let old = files.day_as(Edition::Fifth, &Conditions::new(day.start, 2));
+    let by_edges = slice(&full(&old.unwrap()).unwrap().summary().periods[0], &[1.0]).area();
+    let by_boxes = confirmed_area(&day);
+    assert!(by_boxes > by_edges, "{by_boxes} against {by_edges}");
+}
+
+#[test]
+fn a_ring_whose_ratings_stand_for_no_limit_is_not_refused() {
+    let mut files = files(0.1, true);
+    let network = String::from_utf8(files.network).unwrap();
+    files.network = network.replace(" 4.5 ", " 9999 ").into();
+    let day = day_of(&files, 2);
+    assert_safe(&day, &full(&day).unwrap(), 2);
+}
+
+#[test]
+fn a_curve_behind_a_negative_reactance_leaves_a_summary_that_checks() {
+    confirmed_area(&day_of(&files(-0.1, false), 2));
+}
+
+#[test]
+fn the_verifier_confirms_what_the_prover_finds_on_random_networks() {
+    let areas = (0..40).flat_map(|seed| [curved_area(seed), curved_rings(seed)]);
+    let mut counts = [0; 2];
+    for day in areas.map(|it| day_of(&it, 1)).filter(Day::is_compared) {
+        if let Ok(certified) = full(&day) {
+            // The judge's power flow has no regulators.
+            if day.network.regulators.is_empty() {
+                assert_safe(&day, &certified, 2);
+            }
+            let (summary, evidence) = certified.into_parts();
+            check_both(&day, summary, evidence).unwrap();
+            counts[usize::from(day.network.core > 1)] += 1;
+        }
+    }
+    assert!(counts.iter().all(|&it| it >= 15), "only {counts:?}");
+}
+
+/// Evidence stores guides, and not lines. So a change to the rule that makes those can leave stored proofs unconfirmed.
+/// Until a format is released, `FLEXGATE_PIN=1` writes these files afresh.
+#[test]
+fn a_stored_summary_still_checks() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/summaries/compared");
+    let (day, paths) = (
+        day_of(&files(0.1, true), 2),
+        ["summary.bin", "evidence.bin"].map(|it| folder.join(it)),
+    );
+    if std::env::var_os("FLEXGATE_PIN").is_some() {
+        let (summary, evidence) = full(&day).unwrap().into_parts();
+        std::fs::write(&paths[0], summary.encode()).unwrap();
+        std::fs::write(&paths[1], evidence.to_bytes().unwrap()).unwrap();
+    }
+    let [summary, evidence] = paths.map(|it| std::fs::read(it).unwrap());
+    let (summary, evidence) = (
+        Summary::decode(&summary).unwrap(),
+        Evidence::from_bytes(&evidence, None).unwrap(),
+    );
+    check_by(Method::VerifierOnly, &day, summary, evidence, &|_| ()).unwrap();
+}
