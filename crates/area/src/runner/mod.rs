@@ -122,7 +122,7 @@ pub struct StationRunner {
     time_asked: watch::Sender<Option<Duration>>,
     revision: watch::Sender<Current>,
     /// Held while a draft is verified, so that its schedule waits for what that finds.
-    rehearsing: Mutex<()>,
+    rehearsal: Mutex<Option<station::search::Rehearsal>>,
     /// More may join them while one is on its way.
     queued_switches: Mutex<Vec<inputs::Switch>>,
     /// What the registry should note, once this copy is active.

@@ -134,7 +134,7 @@ impl StationRunner {
             state: Mutex::new((state, events)),
             post: EventSender(sender, Arc::default()),
             past: past::PastFile::new(config),
-            rehearsing: Mutex::default(),
+            rehearsal: Mutex::default(),
             queued_switches: Mutex::default(),
             jobs,
             wake: watch::Sender::default(),

@@ -15,7 +15,7 @@ use serde_bytes::ByteBuf;
 use station::Urgency;
 use station::inputs::CHARGE;
 use station::record::{Duty, Orders};
-use station::search::{self, Case, Checked};
+use station::search::{self, Case, Checked, Rehearsal};
 use station::state::{Event, Note, State};
 use station::status::{GENEROUS, TWIN};
 use summary::{Delivery, Digest};
@@ -188,8 +188,12 @@ impl StationRunner {
         setting: &Setting,
         delivery: Delivery,
         private: Option<Vec<u8>>,
+        rehearsal: Option<Rehearsal>,
     ) -> Result<Checked, Rejection> {
         let (rest, orders) = self.to_check(setting, delivery, private)?;
+        if let Some(checked) = rehearsal.and_then(|it| it.confirm(&rest, &orders)) {
+            return Ok(checked);
+        }
         match search::verify(&rest, orders) {
             (checked, None) => Ok(checked.expect("a pass has outputs")),
             (checked, Some(rejection)) => {
@@ -390,12 +394,12 @@ impl Site for StationRunner {
             .await;
         }
         self.blocking(move |station| {
-            drop(lock(&station.rehearsing));
+            let rehearsal = lock(&station.rehearsal).take();
             // A few areas take ten times the usual, and the last result must not wait for one of those to begin.
             let mut turn = station.solver.board.claim(*lock(&station.verified_in));
             turn.await_turn(Urgency::Verification);
             let began = Instant::now();
-            let checked = station.check(&setting, delivery, private);
+            let checked = station.check(&setting, delivery, private, rehearsal);
             *lock(&station.verified_in) = began.elapsed();
             checked
         })
@@ -406,18 +410,17 @@ impl Site for StationRunner {
         self.solver.has_threads
     }
 
-    /// The verdict is thrown away. What its searches found stays in their memory, where it is used only
-    /// for the same input, proof and setpoints.
+    /// A pass is kept for a schedule with the same setpoints and proof, on the same input.
     async fn rehearse(self: &Arc<Self>, setting: &Setting, draft: Delivery, private: Vec<u8>) {
         let (setting, wanted) = (self.own(setting), Arc::new(()));
         let is_wanted = Arc::downgrade(&wanted);
         self.blocking(move |station| {
             let _turn = station.await_turn(Urgency::Errand);
-            let _rehearsing = lock(&station.rehearsing);
+            let mut rehearsal = lock(&station.rehearsal);
             if is_wanted.strong_count() > 0
                 && let Ok((rest, orders)) = station.to_check(&setting, draft, Some(private))
             {
-                search::verify(&rest, orders);
+                *rehearsal = Rehearsal::new(&rest, orders);
             }
         })
         .await;

@@ -5,6 +5,7 @@ mod cheap;
 mod confine;
 pub mod first;
 pub mod plain;
+mod rehearsal;
 mod rest;
 mod verify;
 
@@ -18,6 +19,7 @@ pub use case::Case;
 use cheap::Cheap;
 pub use first::First;
 use first::{Grade, Unheld};
+pub use rehearsal::Rehearsal;
 pub use rest::Rest;
 pub use verify::{Checked, verify};
 

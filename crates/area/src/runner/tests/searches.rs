@@ -304,15 +304,28 @@ async fn a_draft_gives_no_outputs_and_its_verdict_counts_for_no_other_input() {
         digest: Digest::of(&proof.summary),
         quality: Quality::Full,
     };
-    let draft = delivery(
-        0,
-        basis,
-        dispatcher::complete(&summary, &[[-1.0, 0.0]; 2]).unwrap(),
-    );
-    let verify = || station.verify(&now, &draft, Some(proof.private.clone()));
-    (rig.drive(station.rehearse(&now, draft.clone(), proof.private.clone()))).await;
-    assert!(rig.status().followed.is_none() && rig.status().result.is_none());
-    assert!(verify().await.is_ok());
+    let asking = |mw: f64| {
+        let setpoints = dispatcher::complete(&summary, &[[mw, 0.0]; 2]).unwrap();
+        delivery(0, basis, setpoints)
+    };
+    let (draft, other) = (asking(-1.0), asking(-1.1));
+    let rehearse = || rig.drive(station.rehearse(&now, draft.clone(), proof.private.clone()));
+    let verify = async |it: &Delivery| {
+        let checked = station.verify(&now, it, Some(proof.private.clone())).await;
+        checked.map(|it| it.1.unwrap().output).ok()
+    };
+    // A published schedule has costs, and so another ID.
+    let mut published = draft.clone();
+    published.header.costs.cost = 1.0;
+    assert_ne!(published.id(), draft.id());
+    for schedule in [&published, &other] {
+        let unrehearsed = verify(schedule).await.unwrap();
+        rehearse().await;
+        assert!(lock(&station.rehearsal).is_some());
+        assert!(rig.status().followed.is_none() && rig.status().result.is_none());
+        assert_eq!(verify(schedule).await, Some(unrehearsed));
+    }
+    rehearse().await;
     rig.put("profiles.csv", &forecast([0.0; 4]));
-    assert!(verify().await.is_err());
+    assert_eq!(verify(&draft).await, None);
 }
