@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
@@ -31,6 +31,9 @@ static EVICTIONS: LazyLock<Sender<(PathBuf, Range<u64>)>> = LazyLock::new(|| {
     });
     sender
 });
+
+/// No file system rounds its times by more.
+const COARSEST_TIME: Duration = Duration::from_secs(3);
 
 /// A real folder, with real syncs.
 #[derive(Debug)]
@@ -179,9 +182,15 @@ impl Disk for RealDisk {
         let ((wanted, ended), (looks, looking)) = (channel::<()>(), oneshot::channel::<()>());
         let look = move || {
             let own = Self { root };
-            while ended.recv_timeout(poll) == Err(RecvTimeoutError::Timeout)
-                && own.list("").is_ok_and(|it| it == names)
-            {}
+            let mut listed = None;
+            while ended.recv_timeout(poll) == Err(RecvTimeoutError::Timeout) {
+                let stamp = settled_stamp(&own.root);
+                let is_same = stamp.is_some() && stamp == listed;
+                if !is_same && !own.list("").is_ok_and(|it| it == names) {
+                    break;
+                }
+                listed = stamp;
+            }
             drop(looks);
         };
         // One of tokio's would keep a paused clock from moving on.
@@ -195,6 +204,14 @@ impl Disk for RealDisk {
         }
         .boxed()
     }
+}
+
+/// What changes whenever a folder gains or loses a name. `None` while its time may be too coarse to show that.
+fn settled_stamp(folder: &Path) -> Option<(u64, SystemTime)> {
+    // On a network share, only opening it gets past the cache.
+    let own = File::open(folder).ok()?.metadata().ok()?;
+    let changed = own.modified().ok()?;
+    (changed.elapsed().ok()? > COARSEST_TIME).then_some((own.ino(), changed))
 }
 
 /// Opens a file, creating it and its folders if need be.

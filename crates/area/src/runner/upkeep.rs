@@ -52,17 +52,22 @@ impl StationRunner {
     /// A waiting copy writes no outputs, and must not learn only at its takeover that it can't.
     pub(crate) async fn probe_outputs(self: &Arc<Self>) -> Infallible {
         const WHAT: &str = "folder for outputs";
+        let mut status = self.status.subscribe();
         loop {
             let mut cause = None;
             if self.status.borrow().waiting.is_some() {
                 let probe = self.on_disk(|station| probe(&station.outputs));
                 cause = watch_disk(self, WHAT, probe).await.err();
             }
+            let is_clear = cause.is_none();
             self.fault(
                 WHAT,
                 cause.map(|it| format!("the outputs can't be written: {it}")),
             );
             sleep(TICK).await;
+            if is_clear {
+                _ = status.wait_for(|it| it.waiting.is_some()).await;
+            }
         }
     }
 

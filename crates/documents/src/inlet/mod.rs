@@ -114,6 +114,7 @@ pub struct Inlet {
     errands: mpsc::UnboundedSender<Errand>,
     waiting_errands: Mutex<mpsc::UnboundedReceiver<Errand>>,
     troubles: watch::Sender<Troubles>,
+    is_quiet: watch::Sender<bool>,
 }
 
 impl Inlet {
@@ -127,6 +128,7 @@ impl Inlet {
             errands,
             waiting_errands: waiting_errands.into(),
             troubles: watch::Sender::default(),
+            is_quiet: watch::Sender::default(),
         })
     }
 
@@ -136,6 +138,11 @@ impl Inlet {
 
     pub fn troubles(&self) -> watch::Receiver<Troubles> {
         self.troubles.subscribe()
+    }
+
+    /// Whether nothing in the folder awaits anything, as of one poll ago.
+    pub fn quiet(&self) -> watch::Receiver<bool> {
+        self.is_quiet.subscribe()
     }
 
     /// Ends a file's alarm, since one of its documents has been accepted elsewhere.
@@ -151,10 +158,10 @@ impl Inlet {
                 let quiet = self.folder.lock().await.quiet.take();
                 match quiet {
                     Some(names) => {
-                        self.kept
-                            .disk()
-                            .await_other_names(names, POLL, QUIET_POLLS)
-                            .await
+                        self.is_quiet.send_replace(true);
+                        let disk = self.kept.disk();
+                        disk.await_other_names(names, POLL, QUIET_POLLS).await;
+                        self.is_quiet.send_replace(false);
                     }
                     None => sleep(POLL).await,
                 }

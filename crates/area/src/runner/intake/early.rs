@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use documents::{Document, MARKER, Sent, check_size};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::runner::{StationRunner, lock};
 
@@ -29,13 +29,24 @@ impl Early {
     pub fn documents(&self) -> impl Iterator<Item = &Document> {
         self.ready.values().flatten()
     }
+
+    fn is_empty(&self) -> bool {
+        self.ready.is_empty() && self.fault.is_none()
+    }
 }
 
 impl StationRunner {
     pub(super) async fn keep_reading_early(self: &Arc<Self>) -> Infallible {
+        let mut quiet = self.inlet().quiet();
         loop {
-            sleep(POLL).await;
-            self.read_early(false).await;
+            // While the inlet finds the folder quiet, there is nothing to be early for.
+            let may_rest = lock(&self.intake.early).is_empty();
+            _ = quiet.wait_for(|it| !(*it && may_rest)).await;
+            let rests = timeout(POLL / 2, quiet.wait_for(|it| *it && may_rest));
+            if rests.await.is_err() {
+                self.read_early(false).await;
+                sleep(POLL / 2).await;
+            }
         }
     }
 
