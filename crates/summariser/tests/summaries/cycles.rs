@@ -73,6 +73,29 @@ fn stores_that_are_still_being_levelled_keep_their_periods() {
 }
 
 #[test]
+fn a_levelling_that_nobody_follows_costs_few_periods_and_no_energy() {
+    const PERIODS: usize = 48;
+    let area = Area::parse(&synthetic::area(901, 200)).unwrap();
+    let (settings, mut warm) = (Settings::default(), WarmStart::default());
+    let mut conditions = Conditions::new(area.forecast.start, PERIODS);
+    // What the classes may take out and put in, once their stores are level.
+    let span = |it: &Certified| it.summary().links[2..].iter().map(|it| it.max).sum::<f64>();
+    for cycle in 0..8 {
+        let day = area.day(&conditions).unwrap();
+        let run = Run::resuming(&day, Spool::default(), &(), &mut warm).unwrap();
+        let pending = run.begin_full(&settings, &mut warm);
+        let (open, own) = (pending.open_periods(), pending.finish().unwrap());
+        assert!(cycle == 0 || open <= 4, "{open} in cycle {cycle}");
+        if cycle == 7 {
+            assert!(span(&own) > 0.98 * span(&full(&day).unwrap()));
+            check(&day, own.summary().clone(), own.evidence().clone()).unwrap();
+        }
+        (conditions.start, conditions.stores) =
+            (day.time(1), day.stores_after(&day.period(0).plan));
+    }
+}
+
+#[test]
 fn a_small_charger_that_is_in_no_class_may_be_used_without_a_new_proof_of_the_day() {
     let area = Area::parse(&feeder::files(&[
         BATTERY,
