@@ -62,17 +62,19 @@ impl Outlook {
         self.bids.get(row)?.as_ref()
     }
 
-    /// The price of raising the median planned MW, so that a few prohibitive ones loosen no tolerance.
+    /// The median price of a rise, so that a few prohibitive ones loosen no tolerance. A plant
+    /// whose rise is free, as the wind's is, counts with its other price.
     pub(crate) fn worth_of_plans(&self) -> f64 {
-        let bids = self.bids.iter().flatten();
-        let mut all = Vec::from_iter(bids.map(|it| (it.price_up.abs(), it.plan_mw.max(0.0))));
-        all.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let mut left = 0.5 * all.iter().map(|it| it.1).sum::<f64>();
-        let median = all.into_iter().find(|(_, mw)| {
-            left -= mw;
-            left <= 0.0
-        });
-        median.map_or(0.0, |it| it.0)
+        let price = |it: &Bid| {
+            [it.price_up, it.price_down]
+                .into_iter()
+                .find(|it| *it != 0.0)
+        };
+        let mut all = Vec::from_iter(self.bids.iter().flatten().filter_map(price).map(f64::abs));
+        all.sort_by(f64::total_cmp);
+        all.get(all.len().saturating_sub(1) / 2)
+            .copied()
+            .unwrap_or(0.0)
     }
 }
 
@@ -98,4 +100,27 @@ impl Outcome {
         }
         self
     }
+}
+
+#[test]
+fn plans_have_a_worth_though_most_of_them_are_the_winds() {
+    let bid = |(plan_mw, price_up, price_down)| {
+        Some(Bid {
+            plan_mw,
+            price_up,
+            price_down,
+            is_in_transit: false,
+        })
+    };
+    let bids = [
+        (900.0, 0.0, 0.0),
+        (900.0, 0.0, 1e4),
+        (0.0, 60.0, -40.0),
+        (10.0, 70.0, -50.0),
+    ];
+    let outlook = Outlook {
+        bids: bids.map(bid).into(),
+        ..Outlook::intact(1.0)
+    };
+    assert_eq!(outlook.worth_of_plans(), 70.0);
 }
