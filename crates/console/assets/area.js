@@ -90,7 +90,7 @@ async function charts(query, { version, scheduled, cycle, fallback }, memory) {
   const image = (id, alt) => el("section", {}, el("img", { id, src: picture(drawn[id]), alt }));
   const numbers = `${minute(drawn.start)} UTC. Plan: ${pair(drawn.plan)}. Setpoint: ${drawn.setpoint ? pair(drawn.setpoint) : "none"}.`;
   return [
-    el("section", {}, el("label", {}, "Period", slider), el("p", { id: "numbers", "aria-live": "polite" }, numbers)),
+    el("section", { id: "period" }, el("label", {}, "Period", slider), el("p", { id: "numbers", "aria-live": "polite" }, numbers)),
     el(
       "div",
       { class: "charts" },

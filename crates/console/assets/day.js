@@ -85,20 +85,21 @@ function draw(data, query, memory, news) {
       "div",
       { class: "charts" },
       ofGrid(image("binding", "When the grid binds", "The times at which each branch is at its limit", "No branch's rating binds in any period.")),
-      image("places", "Where room is left", "The room each way over the day, for the places that have most", "No area has room at its scheduled energy."),
+      image("places", "Where room is left", "The room each way over the day, for the places that have most", "No place has any room."),
       image("areas", "Areas moved", "The areas' moves from their plans over the day", "No area is moved from its plan."),
       ofGrid(image("generators", "Generators moved", "The generators' moves from their plans over the day", totals.generators ? "Every generator keeps to its plan." : unplanned)),
       image("room", "Room left in the areas", "The room each way over the day, for all areas together", "No area has any room."),
-      ofGrid(el("div", { class: "stack top" }, limits(data.limits, when), totals.generators ? overloads(data.overloads, when, totals) : null)),
+      ofGrid(limits(data.limits, when)),
     ),
     areas(data, query, when, change),
-    ...ofGrid(el("div", {}, totals.generators ? generators(data.generators, when) : null)),
+    ...ofGrid(el("div", { class: "charts" }, totals.generators ? [generators(data.generators, when), overloads(data.overloads, when, totals)] : null)),
   ];
 }
 
 // Rounding must not leave "-0.00".
 const signed = (value, digits = 3) => value.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits, signDisplay: "exceptZero" });
 const optional = (value, digits) => (value == null ? "–" : number(value, digits));
+const room = (firm, reach) => `${number(firm, 3)} (${number(reach, 3)})`;
 const branch = ({ row, from_bus, to_bus }) => `${row} (bus ${from_bus} to ${to_bus})`;
 
 function miss({ period, setpoint_mw, bound_mw }, start) {
@@ -133,22 +134,22 @@ function overloads(all, when, { unsolved_periods }) {
 
 function generators(all, when) {
   const row = (it) => [`${it.generator}`, `${it.bus}`, number(it.plan_mw, 3), signed(it.move_mw), signed(it.cost, 2)];
-  return section(`Generators moved, ${when}`, largest(all, ["Generator", "Bus", "Plan (MW)", "Move (MW)", "Cost (currency units)"], row, "None"));
+  return section(`Generators moved, ${when}`, scrolling(largest(all, ["Generator", "Bus", "Plan (MW)", "Move (MW)", "Cost (currency units)"], row, "None")));
 }
 
 // An area's figures for one period, by name.
-function cells({ plan_mw, setpoint_mw, room_mw, price_per_mwh, order_mw }, bus, has_grid) {
+function cells({ plan_mw, setpoint_mw, room_mw, reach_mw, price_per_mwh, order_mw }, bus, has_grid) {
   return [
     ["Plan (MW)", plan_mw == null ? "on fallback" : number(plan_mw, 3)],
     ["Setpoint (MW)", number(setpoint_mw, 3)],
     ["Move (MW)", plan_mw == null ? "–" : signed(setpoint_mw - plan_mw)],
-    ["Room for less (MW)", number(room_mw[0], 3)],
-    ["Room for more (MW)", number(room_mw[1], 3)],
+    ["Room for less (MW)", room(room_mw[0], reach_mw[0])],
+    ["Room for more (MW)", room(room_mw[1], reach_mw[1])],
     ...(has_grid ? [["Bus", `${bus ?? "–"}`], ["Bus price per MWh", optional(price_per_mwh, 2)], ["Order (MW)", order(order_mw)]] : []),
   ];
 }
 
-const ROOM = "Powers are imports. Room is how far an area could go from its setpoint with no more stored energy than is scheduled, whatever its orders and the grid's limits.";
+const ROOM = "Powers are imports. Room is how far an area could go from its setpoint with no more stored energy than is scheduled, whatever its orders and the grid's limits. In brackets, its stores are at full power, whether or not they hold the energy.";
 
 function areas({ areas: all, cycle, period, has_grid }, query, when, change) {
   const option = ([value, name]) => el("option", { value, selected: value === query.get("by") ? "" : null }, name);
@@ -158,7 +159,7 @@ function areas({ areas: all, cycle, period, has_grid }, query, when, change) {
   const own = (it) => cells(it.figures, it.bus, has_grid);
   const headings = ["Area", ...all.rows.slice(0, 1).flatMap(own).map(([name]) => name)];
   const row = (it) => [areaLink(it.area, { cycle, period }), ...own(it).map(([, text]) => text)];
-  const [less, more] = all.room_mw.map((mw) => number(mw, 3));
+  const [less, more] = all.room_mw.map((mw, side) => room(mw, all.reach_mw[side]));
   const sums = all.count ? `All ${number(all.count)} together are moved by ${signed(all.move_mw)} MW, and have room for ${less} MW less and ${more} MW more.` : "";
   const body = largest(all, headings, row, "No area matches.");
   return el("section", { id: "listed" }, el("h2", {}, `Areas, ${when}`), choices, el("p", { id: "sums" }, sums), body, nothing(ROOM));

@@ -123,23 +123,26 @@ def test_moves_and_room_are_those_of_the_schedulers_files(cluster, page):
     cost = sum(float(it["cost"]) for it in moves)
     assert value(figure(page, "Their cost")) == pytest.approx(cost, abs=1)
     peak = {it["area"]: it for it in areas if it["time"] == "2027-06-01T18:00:00Z"}
-    columns = {1: "plan_mw", 2: "setpoint_mw", 4: "room_less_mw", 5: "room_more_mw", 6: "bus"}
+    columns = {1: "plan_mw", 2: "setpoint_mw", 6: "bus"}
     for area, row in peak.items():
         shown = cells(page.locator("#listed"), area)
         assert [value(shown.nth(at)) for at in columns] == [
             float(row[it]) for it in columns.values()
         ]
+        for at, side in [(4, "less"), (5, "more")]:
+            firm, reach = (float(row[f"{it}_{side}_mw"]) for it in ["room", "reach"])
+            expect(shown.nth(at)).to_have_text(f"{firm:.3f} ({reach:.3f})")
         assert value(shown.nth(7)) == pytest.approx(10 if area == "a003" else 90, abs=0.1)
     assert {"Bus 1", "Bus 2"} <= set(words(page, "places"))
 
     page.get_by_label("First").select_option("more")
     page.get_by_label("Find").press_sequentially("Bus 2")
     there = sorted(
-        (-float(it["room_more_mw"]), area) for area, it in peak.items() if area != "a003"
+        (-float(it["reach_more_mw"]), area) for area, it in peak.items() if area != "a003"
     )
     for _ in ["as chosen", "from the address"]:
         expect(page.locator("#listed a")).to_have_text([area for _, area in there])
-        expect(page.locator("#sums")).to_contain_text(f"{-sum(mw for mw, _ in there):.3f} MW more")
+        expect(page.locator("#sums")).to_contain_text(f"{-sum(mw for mw, _ in there):.3f}) MW more")
         expect(page.get_by_label("Find")).to_have_value("Bus 2")
         expect(page.get_by_label("Period")).to_have_value(PEAK)
         page.reload()

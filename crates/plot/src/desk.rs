@@ -10,8 +10,8 @@ use crate::strips::{Strip, Strips};
 /// Past this many rows, the last stands for the rest.
 const MOST_ROWS: usize = 10;
 
-/// A branch or a place, with a pair of figures for each period.
-pub type Row = (String, Vec<[f64; 2]>);
+/// A branch or a place, with its figures for each period.
+pub type Row<const N: usize> = (String, Vec<[f64; N]>);
 
 #[derive(Clone, Copy)]
 pub struct Periods {
@@ -21,10 +21,10 @@ pub struct Periods {
 
 impl Periods {
     /// Takes each branch's shadow price and its overload on the plans. Either is 0 if it has none.
-    pub fn binding(self, branches: Vec<Row>) -> Strips {
-        let strip = |(name, values): Row| {
+    pub fn binding(self, branches: Vec<Row<2>>) -> Strips {
+        let strip = |(name, values): Row<2>| {
             let peak = peaks(&values)[0];
-            let bar = |it: &[f64; 2]| [share(it[0], peak), f64::from(it[1] > 0.0)];
+            let bar = |it: &[f64; 2]| [share(it[0], peak), f64::from(it[1] > 0.0), 0.0, 0.0];
             Strip {
                 name,
                 bars: values.iter().map(bar).collect(),
@@ -41,6 +41,7 @@ impl Periods {
                 "At its limit, by shadow price",
                 "The plans alone would overload it",
                 "Highest shadow price",
+                "",
             ],
             upper: 0.8,
             periods: self.count,
@@ -49,11 +50,12 @@ impl Periods {
         }
     }
 
-    /// Takes each place's room for less import and for more.
-    pub fn places(self, places: Vec<Row>) -> Strips {
-        let strip = |(name, values): Row| {
-            let [less, more] = peaks(&values);
-            let bar = |it: &[f64; 2]| [it[1], it[0]].map(|mw| share(mw, less.max(more)));
+    /// Takes each place's room for less import and for more, and the same with the stores at full power.
+    pub fn places(self, places: Vec<Row<4>>) -> Strips {
+        let strip = |(name, values): Row<4>| {
+            let [_, _, less, more] = peaks(&values);
+            let bar =
+                |it: &[f64; 4]| [it[1], it[0], it[3], it[2]].map(|mw| share(mw, less.max(more)));
             Strip {
                 name,
                 bars: values.iter().map(bar).collect(),
@@ -66,6 +68,7 @@ impl Periods {
                 "Room for more import",
                 "Room for less import",
                 "At most (MW)",
+                "Dark: at scheduled energy. Pale: with the stores at full power.",
             ],
             upper: 0.5,
             periods: self.count,
@@ -120,8 +123,8 @@ impl Chart {
     }
 }
 
-fn peaks(values: &[[f64; 2]]) -> [f64; 2] {
-    [0, 1].map(|side| values.iter().map(|it| it[side]).fold(0.0, f64::max))
+fn peaks<const N: usize>(values: &[[f64; N]]) -> [f64; N] {
+    std::array::from_fn(|side| values.iter().map(|it| it[side]).fold(0.0, f64::max))
 }
 
 fn share(value: f64, peak: f64) -> f64 {
@@ -129,14 +132,17 @@ fn share(value: f64, peak: f64) -> f64 {
 }
 
 /// From the largest, with those that don't fit joined into one.
-fn largest(rows: Vec<Row>, join: fn(f64, f64) -> f64) -> impl Iterator<Item = Row> {
-    let size = |row: Row| (row.1.iter().flatten().sum::<f64>(), row);
+fn largest<const N: usize>(
+    rows: Vec<Row<N>>,
+    join: fn(f64, f64) -> f64,
+) -> impl Iterator<Item = Row<N>> {
+    let size = |row: Row<N>| (row.1.iter().flatten().sum::<f64>(), row);
     let mut sized = Vec::from_iter(rows.into_iter().map(size));
     sized.sort_by(|a, b| b.0.total_cmp(&a.0));
     let mut rows = Vec::from_iter(sized.into_iter().map(|it| it.1));
     if rows.len() > MOST_ROWS {
         let rest = rows.split_off(MOST_ROWS - 1);
-        let mut joined = vec![[0.0; 2]; rest[0].1.len()];
+        let mut joined = vec![[0.0; N]; rest[0].1.len()];
         for (_, values) in &rest {
             let pairs = joined.iter_mut().flatten().zip(values.iter().flatten());
             pairs.for_each(|(all, value)| *all = join(*all, *value));

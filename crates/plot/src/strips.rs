@@ -6,17 +6,18 @@ use crate::chart::{CHOSEN, HEIGHT, RULE, page, rectangle, shape, text};
 
 /// Where the bars begin and end, across and down.
 const ACROSS: [f64; 2] = [124.0, 520.0];
-const DOWN: [f64; 2] = [56.0, 352.0];
+const DOWN: [f64; 2] = [56.0, 334.0];
 const TALLEST_ROW: f64 = 60.0;
 /// Any bar can be seen, however small its value.
 const SHORTEST_BAR: f64 = 1.5;
 const LONGEST_NAME: usize = 14;
-const COLOURS: [&str; 2] = ["#2a6fb0", "#c2410c"];
+/// For the bars above and below the line, and for the pale ones behind them.
+const COLOURS: [&str; 4] = ["#2a6fb0", "#c2410c", "#b5d3ef", "#f6c9b0"];
 
 pub struct Strips {
     pub(crate) title: &'static str,
-    /// What the bars above and below each row's line are, and the heading of the notes.
-    pub(crate) legend: [&'static str; 3],
+    /// What the bars above and below each row's line are, the heading of the notes, and what pale bars are.
+    pub(crate) legend: [&'static str; 4],
     /// The share of a row that is above its line.
     pub(crate) upper: f64,
     pub(crate) periods: usize,
@@ -26,8 +27,8 @@ pub struct Strips {
 
 pub struct Strip {
     pub name: String,
-    /// Each period's bars above and below the line, from 0 to 1.
-    pub bars: Vec<[f64; 2]>,
+    /// Each period's bars above and below the line, from 0 to 1, and then the pale ones behind them.
+    pub bars: Vec<[f64; 4]>,
     pub note: String,
 }
 
@@ -44,7 +45,8 @@ impl Strips {
                 [322.0, bottom + 34.0],
                 "middle",
             ));
-        for (at, label) in &self.ticks {
+        // The rows are narrower than a chart, so only every other time fits.
+        for (at, label) in self.ticks.iter().step_by(2) {
             svg.append(RULE.draw(&[[x(*at), DOWN[0]], [x(*at), bottom]]));
             svg.append(text(label, [x(*at), bottom + 16.0], "middle"));
         }
@@ -59,19 +61,20 @@ impl Strips {
                 "end",
             ));
             svg.append(text(&row.note, [636.0, middle], "end"));
-            for side in 0..2 {
-                let bar = |(at, shares): (usize, &[f64; 2])| {
-                    let least = if shares[side] > 0.0 {
+            for kind in (0..4).rev() {
+                let side = kind % 2;
+                let bar = |(at, shares): (usize, &[f64; 4])| {
+                    let least = if shares[kind] > 0.0 {
                         SHORTEST_BAR
                     } else {
                         0.0
                     };
-                    let length = (shares[side] * reach[side].abs()).max(least);
+                    let length = (shares[kind] * reach[side].abs()).max(least);
                     span(at).map(|x| [x, line + length.copysign(reach[side])])
                 };
                 let tops = row.bars.iter().enumerate().flat_map(bar);
                 let outline = Vec::from_iter(tops.chain([[ACROSS[1], line], [ACROSS[0], line]]));
-                svg.append(shape("polygon", &outline, COLOURS[side]));
+                svg.append(shape("polygon", &outline, COLOURS[kind]));
             }
         }
         svg.append(CHOSEN.draw(&rectangle(span(period), [DOWN[0], bottom])));
@@ -79,7 +82,7 @@ impl Strips {
             let label = format!("{arrow} {}", self.legend[side]);
             svg.append(text(&label, [left, bottom + 58.0], "start").set("fill", COLOURS[side]));
         }
-        svg
+        svg.add(text(self.legend[3], [60.0, bottom + 78.0], "start"))
     }
 }
 

@@ -42,8 +42,12 @@ impl Pictures {
         let mut places = BTreeMap::new();
         for area in &report.areas {
             let name = area.bus.map_or(area.area.clone(), |it| format!("Bus {it}"));
-            let sums = places.entry(name).or_insert_with(blank);
-            add(sums, area.periods.iter().map(|it| it.room_mw));
+            let sums = places
+                .entry(name)
+                .or_insert_with(|| vec![[0.0; 4]; periods.count]);
+            let all =
+                |it: &AreaPeriod| [it.room_mw[0], it.room_mw[1], it.reach_mw[0], it.reach_mw[1]];
+            add(sums, area.periods.iter().map(all));
         }
         places.retain(|_, all| has_any(all));
 
@@ -139,12 +143,12 @@ fn sums(
     sums
 }
 
-fn add(sums: &mut [[f64; 2]], values: impl Iterator<Item = [f64; 2]>) {
+fn add<const N: usize>(sums: &mut [[f64; N]], values: impl Iterator<Item = [f64; N]>) {
     for (sum, value) in sums.iter_mut().zip(values) {
-        *sum = [sum[0] + value[0], sum[1] + value[1]];
+        *sum = std::array::from_fn(|at| sum[at] + value[at]);
     }
 }
 
-fn has_any(pairs: &[[f64; 2]]) -> bool {
-    pairs.iter().flatten().any(|it| *it != 0.0)
+fn has_any<const N: usize>(all: &[[f64; N]]) -> bool {
+    all.iter().flatten().any(|it| *it != 0.0)
 }

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 const MOST_ROWS: usize = 20;
 
-/// Which areas come first.
+/// Which areas come first. Room counts with the stores at full power, since most have none for less import without.
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Order {
@@ -69,8 +69,8 @@ pub fn areas(report: &Report, period: usize, find: &str, by: Order) -> Value {
     let found = Vec::from_iter(found.map(|it| (it, &it.periods[period])));
     let size = |(_, it): &(&AreaDay, &AreaPeriod)| match by {
         Order::Move => moved_mw(it).abs(),
-        Order::Less => it.room_mw[0],
-        Order::More => it.room_mw[1],
+        Order::Less => it.reach_mw[0],
+        Order::More => it.reach_mw[1],
         Order::Price => it.price_per_mwh.unwrap_or(f64::NEG_INFINITY),
     };
     let sum = |pick: &dyn Fn(&AreaPeriod) -> f64| found.iter().map(|it| pick(it.1)).sum::<f64>();
@@ -79,6 +79,7 @@ pub fn areas(report: &Report, period: usize, find: &str, by: Order) -> Value {
     let mut table = table(found.iter().copied(), size, row);
     table["move_mw"] = json!(sum(&moved_mw));
     table["room_mw"] = json!([0, 1].map(|side| sum(&|it| it.room_mw[side])));
+    table["reach_mw"] = json!([0, 1].map(|side| sum(&|it| it.reach_mw[side])));
     table
 }
 
