@@ -12,11 +12,11 @@
 //!
 //! A rehearsal makes all but the first, so that the gate's solve needs only that.
 
-use std::cell::Cell;
-
 use crate::head_start::Start;
 use crate::least::{Effort, is_more_secure, optimise_as_taught};
-use crate::margin::{Lack, Margins, foreseen, price_plans, where_harmless, with_room};
+use crate::margin::{
+    Lack, Margins, foreseen, is_harmed_by_room, price_plans, where_harmless, with_room,
+};
 use crate::secure::with_fresh_limits;
 use crate::{Ending, Haste, HeadStart, Hurry, Leads, Outcome, Problem};
 
@@ -68,7 +68,24 @@ impl Attempts<'_> {
     }
 
     fn first(self, haste: Hurry) -> Outcome {
-        self.in_full(&foreseen(self.problem, haste), None, haste)
+        let roomy = foreseen(self.problem, haste);
+        let plain = Vec::from_iter(roomy.iter().map(Margins::of_branches));
+        if haste() > Haste::None || !roomy.iter().any(Margins::has_voltages) {
+            return self.in_full(&plain, None, haste);
+        }
+        let mut first = self.once(&roomy, Effort::Trial, haste);
+        // Room on branches comes before room in voltages.
+        if !first.shortages.is_empty() {
+            let other = Haste::Some.solve_before(haste, |haste| {
+                let start = first.start.as_ref();
+                let resumed = start.and_then(|it| it.with_margins(self, &plain, haste));
+                resumed.unwrap_or_else(|| self.once(&plain, Effort::Trial, haste))
+            });
+            first = other
+                .filter(|it| is_harmed_by_room(&first, it))
+                .unwrap_or(first);
+        }
+        self.in_full(&plain, Some(first), haste)
     }
 
     /// Whether the solves that would follow a first one would also follow this. With no margins, those are within the first.
@@ -78,29 +95,34 @@ impl Attempts<'_> {
 
     /// With every further solve that limits or security may need. Takes the `first` if that has been made.
     fn in_full(self, wanted: &[Margins], first: Option<Outcome>, haste: Hurry) -> Outcome {
-        let Problem { grid, rules, .. } = self.problem;
         let branches = wanted.iter().map(|it| match first {
             Some(_) => it.of_branches().giving_way_as(it),
             None => it.of_branches(),
         });
-        let (branches, first) = (Vec::from_iter(branches), Cell::new(first));
+        let branches = Vec::from_iter(branches);
         let solve = |branches: &[Margins], effort: Effort, haste: Hurry| {
-            if let Some(first) = first.take().filter(|_| effort == Effort::Trial) {
-                return first;
-            }
             let each = branches.iter().zip(wanted);
             let margins = Vec::from_iter(each.map(|(own, wanted)| own.with_voltages_of(wanted)));
-            with_fresh_limits(grid, rules, haste, |rules| {
-                let day = (
-                    Problem {
-                        rules,
-                        ..self.problem
-                    },
-                    &margins[..],
-                );
-                optimise_as_taught(self.leads, day, self.rehearsal, effort, haste)
-            })
+            self.once(&margins, effort, haste)
         };
-        where_harmless(self.problem, branches, haste, solve)
+        where_harmless(self.problem, (branches, first), haste, solve)
+    }
+
+    /// With these margins. Only limits from the last cycle may have it made again.
+    fn once(self, margins: &[Margins], effort: Effort, haste: Hurry) -> Outcome {
+        let Problem { grid, rules, .. } = self.problem;
+        with_fresh_limits(grid, rules, haste, |rules| {
+            let problem = Problem {
+                rules,
+                ..self.problem
+            };
+            optimise_as_taught(
+                self.leads,
+                (problem, margins),
+                self.rehearsal,
+                effort,
+                haste,
+            )
+        })
     }
 }

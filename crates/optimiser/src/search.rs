@@ -52,9 +52,16 @@ const STEPS_A_REVIEW: usize = 5;
 
 /// A rehearsal leaves its waypoint at this multiple of the wanted gap. Any deeper, and new sets would jam there.
 const WAYPOINT_GAP: f64 = 30.0;
+/// A slow day's savings may be so slight that the grid itself would jam there. It leaves one at this share of its cost,
+/// times the share of its areas that are still to come, if that is sooner.
+const SLOW_WAYPOINT_GAP: f64 = 3e-3;
 
 /// A solve from there has jammed if it is still at the second multiple after the first count of steps.
 const JAMMED: (usize, f64) = (10, 10.0);
+/// A slow day may start much further out. It has jammed if, after so many steps, each has left more than this share of the gap.
+const SLOW_JAMMED: (usize, f64) = (6, 0.875);
+/// New sets are taken in by at least so many steps, the first of which is followed by a review.
+const FEWEST_WAVE_STEPS: usize = 2;
 
 /// How one solve of the day ended, in its own money and penalties.
 pub struct Found {
@@ -96,8 +103,23 @@ pub fn resume<'a>(
 ) -> Option<Found> {
     let mut search = Search::new(roster, &mut joint, incumbent, true);
     search.patience = patience;
+    search.review_soon();
     search.run(roster.day, &mut joint, haste);
     (!search.is_abandoned).then(|| search.found(&joint))
+}
+
+/// Steps on to where a waypoint is left with this share of the areas still to come, and returns that, unless it jams.
+pub fn descend<'a>(
+    roster: &'a Roster<'a>,
+    mut joint: Joint<'a>,
+    (to_come, patience): (f64, usize),
+    haste: Hurry,
+) -> Option<Start> {
+    let mut search = Search::new(roster, &mut joint, Incumbent::new(Candidate::none()), true);
+    (search.to_come, search.patience) = (Some(to_come), patience);
+    search.review_soon();
+    search.step_to_proof(&mut joint, 1, STRAIGHT_MULTIPLE, haste);
+    search.start
 }
 
 struct Search<'a> {
@@ -122,7 +144,10 @@ struct Search<'a> {
     start: Option<Start>,
     /// It is abandoned if it has tried no proof after so many steps.
     patience: usize,
+    first_gap: Option<f64>,
     is_abandoned: bool,
+    /// If it only goes as far as a waypoint, the share of the areas that are still to come.
+    to_come: Option<f64>,
 }
 
 #[derive(PartialEq)]
@@ -165,7 +190,16 @@ impl<'a> Search<'a> {
             share_of_savings: None,
             start: None,
             patience: usize::MAX,
+            first_gap: None,
             is_abandoned: false,
+            to_come: None,
+        }
+    }
+
+    /// New sets move the flows in the first step. On a slow day, a guard that is found broken much later takes ten more.
+    fn review_soon(&mut self) {
+        if self.finishes_apart {
+            self.reviewed_gap = self.reviewed_gap.map(|_| f64::INFINITY);
         }
     }
 
@@ -186,12 +220,29 @@ impl<'a> Search<'a> {
         }
     }
 
+    /// Takes the last step's gap, and that over the wanted one.
+    fn is_at_waypoint(&self, joint: &Joint, gap: f64, distance: f64) -> bool {
+        let most = SLOW_WAYPOINT_GAP * self.to_come.unwrap_or(1.0) * joint.cost.abs();
+        let is_deep = distance <= WAYPOINT_GAP || self.finishes_apart && gap <= most;
+        is_deep && (self.to_come.is_none() || joint.steps >= FEWEST_WAVE_STEPS)
+    }
+
+    /// Takes the same. Only a solve from a waypoint can.
+    fn has_jammed(&mut self, steps: usize, gap: f64, distance: f64) -> bool {
+        let first = *self.first_gap.get_or_insert(gap);
+        let is_behind = match self.finishes_apart {
+            true => steps >= SLOW_JAMMED.0 && gap > first * SLOW_JAMMED.1.powi(steps as i32),
+            false => steps >= JAMMED.0,
+        };
+        self.patience < usize::MAX && is_behind && distance > JAMMED.1
+    }
+
     /// If that is wanted, the first time that it is called after a step.
     fn leave_start(&mut self, joint: &mut Joint, is_early: bool) {
         let day = self.roster.day;
         if let Some(gap) = self
             .share_of_savings
-            .filter(|_| day.leaves_start && self.start.is_none())
+            .filter(|_| (day.leaves_start || self.to_come.is_some()) && self.start.is_none())
         {
             let start = self
                 .start
@@ -340,7 +391,7 @@ impl<'a> Search<'a> {
         let (mut before, mut waits) = (joint.steps, 0..MOST_WAITS);
         while joint.steps < self.most_steps() {
             if let Some(halt) = self.heed(haste(), joint) {
-                if self.roster.day.rehearsal.is_some() {
+                if self.roster.day.rehearsal.is_some() || self.to_come.is_some() {
                     self.leave_start(joint, true);
                 }
                 return halt;
@@ -358,13 +409,16 @@ impl<'a> Search<'a> {
                 .inspect(|it| self.incumbent.cost_on_plan = *it);
             self.wanted_gap = gap_multiple * self.incumbent.allowance(joint.cost);
             let distance = gap / self.wanted_gap;
-            if self.patience < usize::MAX && steps >= JAMMED.0 && distance > JAMMED.1 {
+            if self.has_jammed(steps, gap, distance) {
                 return Halt::Abandoned;
             }
             self.share_of_savings = Some(distance * gap_multiple * self.incumbent.savings_left());
             self.roster.day.rehearsal.inspect(|it| it.note_step());
-            if distance <= WAYPOINT_GAP {
+            if self.is_at_waypoint(joint, gap, distance) {
                 self.leave_start(joint, false);
+                if self.to_come.is_some() {
+                    return Halt::Abandoned;
+                }
             }
             let room = match joint.is_unplanned() {
                 true => SHOWN_SHARE * (self.wanted_gap - gap),

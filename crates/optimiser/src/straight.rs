@@ -7,6 +7,7 @@ use grid::Complex;
 
 use crate::day::{Candidate, Day};
 use crate::incumbent::Incumbent;
+use crate::margin::Margins;
 use crate::network::Bold;
 use crate::ramp::{Chain, Ramps, Warm};
 use crate::search::{Found, search};
@@ -16,7 +17,7 @@ use crate::{Haste, Hurry};
 /// Gaps, as shares of the cost: to which each period is solved alone, and then within its ramps.
 const ALONE: f64 = 4.0;
 const JOINED: f64 = 1.0;
-/// So many periods go on alone to this gap, for the prices that set the worth of stored energy.
+/// So many periods' plans are solved alone to this gap, for the prices that set the worth of stored energy.
 const PRICED: (usize, f64) = (16, 2e-3);
 
 pub fn suits(day: &Day) -> bool {
@@ -52,12 +53,12 @@ fn first_steps<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex
             );
             bold.approach(ALONE, haste);
             let prices = period.is_multiple_of(stride).then(|| {
-                let saved = bold.period.save();
-                bold.period.set_exchanges(exchanges);
-                bold.approach(PRICED.1, haste);
-                let prices = bold.period.site_prices();
-                bold.period.go_back(&saved);
-                prices
+                // Plans that enter a voltage's margin would show its penalty for a price.
+                let mut outlook = day.outlooks[period].clone();
+                outlook.margins = outlook.margins.with_voltages_of(&Margins::default());
+                let mut plans = Bold::new(&day.model, &outlook, exchanges, 0.0);
+                plans.approach(PRICED.1, haste);
+                plans.period.site_prices()
             });
             (bold.period, prices)
         });

@@ -24,7 +24,7 @@ struct Args {
     /// The same from after it, for those that it reached. A link in `before` is looked for by its target's name
     after: PathBuf,
     /// The solves to time, each as `cold`, or as a list like `early=1,late=0.1,unplanned=0.5,lost=400,load=0.01`.
-    /// These shares of the storm's areas have stand-ins in the rehearsal, still have when it last catches up, and send no plan. So many fall back.
+    /// These shares of the storm's areas have stand-ins in the rehearsal, still have after waves that each leave a third, and send no plan. So many fall back.
     /// `load` is the change of a forecast that comes at the gate
     #[arg(default_values = ["cold", "late=1"])]
     runs: Vec<String>,
@@ -172,10 +172,13 @@ fn time_run(
             *rehearsed = Some(([early, unplanned], own));
         }
         head_start = rehearsed.as_ref().context("it has one")?.1.copy();
-        if late < early {
-            let areas = &areas_with(day, storm, late, unplanned);
+        let mut left = early;
+        while left > late {
+            left = late.max(left / 3);
+            let areas = &areas_with(day, storm, left, unplanned);
+            let to_come = left as f64 / day.areas.len() as f64;
             timed("catching up", || {
-                head_start.catch_up(Problem { areas, ..day }, haste)
+                head_start.catch_up(Problem { areas, ..day }, to_come, haste)
             });
         }
     }

@@ -1,7 +1,8 @@
 //! Gives each gate's solve a [head start](HeadStart) while summaries are still coming in.
 //!
 //! A day whose solve is slow is rehearsed as soon as it is known, and then takes in each wave of summaries.
-//! Any other waits for its last few, since its solve goes too deep to take in many, and areas may need the cores until then.
+//! With no clock, the gate may close at any moment, so a wave doesn't wait for the rehearsal's end.
+//! Any other day waits for its last few, since its solve goes too deep to take in many, and areas may need the cores until then.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -41,6 +42,7 @@ pub struct Rehearsals {
     recall: Arc<Recall>,
     leads: Arc<Leads>,
     threads: usize,
+    has_clock: bool,
     view: watch::Sender<Option<Arc<View>>>,
     latest: Mutex<Latest>,
 }
@@ -72,12 +74,13 @@ struct Given {
 }
 
 impl Rehearsals {
-    pub fn new(recall: Arc<Recall>, leads: Arc<Leads>, threads: usize) -> Self {
+    pub fn new(recall: Arc<Recall>, leads: Arc<Leads>, threads: usize, has_clock: bool) -> Self {
         let (view, latest) = Default::default();
         Self {
             recall,
             leads,
             threads,
+            has_clock,
             view,
             latest,
         }
@@ -155,20 +158,21 @@ impl Rehearsals {
         }
     }
 
-    /// Begins more work, if enough has changed. Only new inputs or plans stop what is under way.
+    /// Begins more work, if enough has changed. New inputs or plans stop what is under way.
     fn follow(&self, view: &Arc<View>, given: Given, work: &mut Option<JoinHandle<bool>>) {
         let mut latest = self.latest();
         let last = latest.given.as_ref().filter(|it| it.is_same_day(&given));
         let is_as_planned =
             |it: &&Arc<Given>| change_of_plans(&it.guesses, &given.guesses) < NEW_PLANS;
-        let is_idle = work.is_none();
+        let has_no_time = !self.has_clock && given.inputs.is_slow_to_solve();
+        let may_stop = work.is_none() || has_no_time && latest.head_start.is_past_waypoint();
         let is_wave = |it: &Arc<Given>| {
             given.news_since(it) as f64 >= WAVE_SHARE * given.guesses.len() as f64
         };
         if latest.overtaken.ptr_eq(&Arc::downgrade(view))
             || last
                 .filter(is_as_planned)
-                .is_some_and(|it| !(is_idle && is_wave(it)))
+                .is_some_and(|it| !(may_stop && is_wave(it)))
         {
             return;
         }
@@ -187,7 +191,15 @@ impl Rehearsals {
             let Some(earlier) = earlier.ok().filter(|_| is_wanted.strong_count() > 0) else {
                 return false;
             };
-            let work = move || given.work((&earlier, &leads), &head_start, threads, &is_wanted);
+            let may_go_on = has_no_time || head_start.has_chosen();
+            let work = move || {
+                given.work(
+                    (&earlier, &leads),
+                    (&head_start, may_go_on),
+                    threads,
+                    &is_wanted,
+                )
+            };
             spawn_blocking(work).await.unwrap_or_default()
         }));
     }
@@ -215,7 +227,7 @@ impl Given {
     fn work(
         &self,
         (earlier, leads): (&Earlier, &Leads),
-        head_start: &HeadStart,
+        (head_start, may_go_on): (&HeadStart, bool),
         most_threads: usize,
         is_wanted: &Weak<()>,
     ) -> bool {
@@ -245,16 +257,19 @@ impl Given {
             areas: &self.areas(&sets),
             most_threads,
         };
-        let began = Instant::now();
-        let has_caught_up = head_start.catch_up(problem, haste);
-        if !has_caught_up && haste() < Haste::Cancelled {
-            head_start.rehearse(leads, problem, haste);
-        }
         let stand_ins = self
             .guesses
             .iter()
             .filter(|it| matches!(it, Guess::StandIn(..)))
             .count();
+        let (began, to_come) = (
+            Instant::now(),
+            stand_ins as f64 / self.guesses.len().max(1) as f64,
+        );
+        let has_caught_up = may_go_on && head_start.catch_up(problem, to_come, haste);
+        if !has_caught_up && haste() < Haste::Cancelled {
+            head_start.rehearse(leads, problem, haste);
+        }
         let (took_s, was_stopped) = (began.elapsed().as_secs_f64(), haste() == Haste::Cancelled);
         tracing::debug!(
             cycle = cycle.number,

@@ -71,7 +71,7 @@ impl Solver {
         Self {
             deliveries,
             cache,
-            rehearsals: Rehearsals::new(recall.clone(), leads.clone(), threads),
+            rehearsals: Rehearsals::new(recall.clone(), leads.clone(), threads, has_deadline),
             drafts: drafts::Latest::default(),
             recall,
             threads,

@@ -58,10 +58,22 @@ impl HeadStart {
         self.has_changed.notify_all();
     }
 
-    /// Takes in the sets that have come since. Returns false if the day needs another rehearsal, since it has changed too much or none has ended.
-    pub fn catch_up(&self, problem: Problem, haste: Hurry) -> bool {
-        let start = self.left().start.clone().filter(|it| it.standard.is_some());
-        let next = start.and_then(|it| it.caught_up(problem, haste));
+    /// Whether a rehearsal is under way that has left its waypoint. The rest of it only makes choices, which most days don't need.
+    pub fn is_past_waypoint(&self) -> bool {
+        let left = self.left();
+        left.is_stepping && left.start.as_ref().is_some_and(|it| !it.is_early())
+    }
+
+    /// Whether a rehearsal has made all of its choices.
+    pub fn has_chosen(&self) -> bool {
+        (self.left().start.as_ref()).is_some_and(|it| it.standard.is_some())
+    }
+
+    /// Takes in the sets that have come since, with this share of the areas still to come.
+    /// Returns false if the day needs another rehearsal, since it has changed too much or none has left anything.
+    pub fn catch_up(&self, problem: Problem, to_come: f64, haste: Hurry) -> bool {
+        let start = self.left().start.clone();
+        let next = start.and_then(|it| it.caught_up(problem, to_come, haste));
         next.map(|it| self.left().start = Some(it)).is_some()
     }
 

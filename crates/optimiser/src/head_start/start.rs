@@ -16,7 +16,7 @@ use crate::joint::{Joint, Waypoint};
 use crate::leads::Listener;
 use crate::margin::{Lack, Margins, Voltages, margins};
 use crate::roster::Roster;
-use crate::search::resume;
+use crate::search::{descend, resume};
 use crate::secure::{Memory, Watch, audit, discount_limits, has_carried_limits, mend};
 use crate::transmission::Conditions;
 use crate::{Ending, GridState, Haste, Hurry, Outcome, Problem, straight};
@@ -28,10 +28,14 @@ const MOST_LOST: f64 = 0.03;
 /// New sets come in at the barrier at which the day's gap would be this multiple of the savings. They are then
 /// elastic enough to take up what they differ by from their stand-ins. At the waypoint's own, they jam behind full lines.
 const ARRIVAL_GAP: f64 = 1.8;
+/// They come in at no less than this multiple of the waypoint's barrier.
+const LEAST_SOFTNESS: f64 = 3.0;
 /// With more than this for their share of all areas times their softness, a solve from nothing is as quick.
 const MOST_SOFTNESS: f64 = 30.0;
 /// A solve is given up if it has tried no proof after this share of the rehearsal's steps, or these if they are more.
 const PATIENCE: (f64, usize) = (0.7, 15);
+/// The same for a slow day, whose waypoint is further out.
+const SLOW_PATIENCE: (f64, usize) = (1.0, 25);
 
 #[derive(Clone)]
 pub struct Start {
@@ -62,11 +66,11 @@ impl Start {
             states: joint.states().into(),
             memories: memories(day),
             has_carried_limits: has_carried_limits(day.model.grid, day.model.rules),
-            softness: (ARRIVAL_GAP / gap).max(1.0),
+            softness: (ARRIVAL_GAP / gap).max(LEAST_SOFTNESS),
             patience: if is_early {
                 usize::MAX
             } else {
-                patience(joint.steps)
+                patience(day, joint.steps)
             },
             standard: None,
         }
@@ -77,9 +81,14 @@ impl Start {
         Self {
             states: schedule.periods.iter().map(|it| it.state.clone()).collect(),
             memories: memories(day),
-            patience: self.patience.max(patience(steps)),
+            patience: self.patience.max(patience(day, steps)),
             ..self
         }
+    }
+
+    /// Whether it was stopped before it got as far as it should.
+    pub(super) fn is_early(&self) -> bool {
+        self.patience == usize::MAX
     }
 
     /// Call it once limits that were found afresh have done no better than the carried ones.
@@ -87,11 +96,26 @@ impl Start {
         self.has_carried_limits = false;
     }
 
-    pub(super) fn caught_up(self, problem: Problem, haste: Hurry) -> Option<Self> {
+    /// A slow day also goes deeper, the smaller the share of its areas that are still to come.
+    pub(super) fn caught_up(self, problem: Problem, to_come: f64, haste: Hurry) -> Option<Self> {
         self.on_day(problem, &self.margins(problem)?, None, |day| {
             let roster = self.roster(day);
             let mut joint = Joint::resumed(&roster, &self.waypoint, self.softness);
-            self.hovered(&mut joint, HOVERING_STEPS[0], haste)
+            if !self.setting.is_slow {
+                return self.hovered(&mut joint, HOVERING_STEPS[0], haste);
+            }
+            let deeper = descend(&roster, joint, (to_come, self.patience), haste)?;
+            Some(Self {
+                waypoint: deeper.waypoint,
+                memories: deeper.memories,
+                softness: deeper.softness,
+                patience: if self.is_early() {
+                    deeper.patience
+                } else {
+                    self.patience
+                },
+                ..self.clone()
+            })
         })
     }
 
@@ -207,7 +231,8 @@ impl Start {
                 &self.setting.outlooks,
             );
             let has_room = earlier.iter().any(|it| it.margins.has_voltages());
-            let needs = has_room.then(|| Voltages(problem).needs(crew, &self.states));
+            let needs =
+                has_room.then(|| Voltages(problem).needs(crew, &Vec::from_iter(&*self.states)));
             Some(crew.map(all.into_iter().enumerate(), |(period, own)| {
                 own.with_choices_of(
                     &earlier[period].margins,
@@ -254,8 +279,13 @@ impl Start {
     }
 }
 
-fn patience(steps: usize) -> usize {
-    ((PATIENCE.0 * steps as f64) as usize).max(PATIENCE.1)
+fn patience(day: &Day, steps: usize) -> usize {
+    let (share, least) = if straight::suits(day) {
+        SLOW_PATIENCE
+    } else {
+        PATIENCE
+    };
+    ((share * steps as f64) as usize).max(least)
 }
 
 fn memories(day: &Day) -> Arc<[Option<Memory>]> {

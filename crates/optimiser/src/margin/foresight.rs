@@ -1,11 +1,12 @@
 //! Margins depend on each generator's [headroom](super::headroom), which only a dispatch shows. So they are first found for the plans'.
+//! A voltage's room is foreseen only on a slow day, where a second solve costs more than a little too much room.
 
-use super::{Margins, margins};
+use super::{Margins, Voltages, margins, voltage};
 use crate::crew::Crew;
 use crate::day::Day;
 use crate::network::Bold;
 use crate::transmission::Conditions;
-use crate::{Hurry, Problem};
+use crate::{Hurry, Problem, straight};
 
 /// The plans are solved until the gap is this share of the cost.
 const PLANS_GAP: f64 = 1e-4;
@@ -37,13 +38,24 @@ pub fn foreseen(problem: Problem, haste: Hurry) -> Vec<Margins> {
             let mut bold = Bold::new(&day.model, outlook, exchanges, 0.0);
             bold.approach(PLANS_GAP, haste).then(|| bold.period.state())
         });
+        let nearest =
+            |period: usize| states[((period + stride / 2) / stride).min(states.len() - 1)].as_ref();
+        let voltages = Voltages(problem);
+        let rooms = (straight::suits(&day) && voltages.may_be_missed())
+            .then(|| (0..all.len()).map(nearest).collect::<Option<Vec<_>>>())
+            .flatten()
+            .map(|states| voltages.needs(crew, &states));
         crew.map(all.iter().enumerate(), |(period, margins)| {
-            match &states[((period + stride / 2) / stride).min(states.len() - 1)] {
+            let mut margins = match nearest(period) {
                 Some(it) => {
                     margins.widened(&margins.needs_at((grid, rules), &outlooks[period], it))
                 }
                 None => margins.clone(),
+            };
+            if let Some(rooms) = &rooms {
+                margins.voltages = voltage::foreseen(&rooms[period]);
             }
+            margins
         })
     })
 }

@@ -17,7 +17,7 @@ const MOST_RETRIES: usize = 4;
 /// A branch is at its margin within this share of its rating.
 const NEAR: f64 = 1e-3;
 
-/// Takes each period's margins, and a way to solve with any. With an empty list, no period has them.
+/// Takes each period's margins, the trial with them if that has been made, and a way to solve with any. With an empty list, no period has them.
 pub fn where_harmless(
     Problem {
         grid,
@@ -25,7 +25,7 @@ pub fn where_harmless(
         outlooks,
         ..
     }: Problem,
-    mut margins: Vec<Margins>,
+    (mut margins, first): (Vec<Margins>, Option<Outcome>),
     haste: Hurry,
     solve: impl Fn(&[Margins], Effort, Hurry) -> Outcome,
 ) -> Outcome {
@@ -35,7 +35,7 @@ pub fn where_harmless(
     let none = Vec::from_iter(margins.iter().map(Margins::given_up));
     let without = |haste: Hurry| solve(&none, Effort::Full, haste);
     // In haste there may be time for only one, so the one that can do no harm comes first.
-    if haste() > Haste::None {
+    if first.is_none() && haste() > Haste::None {
         let bare = without(haste);
         let with = |haste: Hurry| solve(&margins, Effort::Trial, haste);
         let with = (!bare.shortages.is_empty()).then(|| Haste::Spent.solve_before(haste, with));
@@ -44,7 +44,7 @@ pub fn where_harmless(
             .filter(|it| harmed_periods(it, &bare).is_empty()))
         .unwrap_or(bare);
     }
-    let mut last = solve(&margins, Effort::Trial, haste);
+    let mut last = first.unwrap_or_else(|| solve(&margins, Effort::Trial, haste));
     let is_balanced = last.ending != Ending::Failed;
     // A large grid is seldom secure against everything, and isn't solved again unless the last cycle secured more.
     let known = match grid.is_large() {

@@ -15,7 +15,7 @@ mod voltage;
 pub use foresight::foreseen;
 pub use give_way::where_harmless;
 pub use plans::{price_plans, true_cost};
-pub use room::{Lack, with_room};
+pub use room::{Lack, is_harmed_by_room, with_room};
 pub use shortage::{shortages, worst_by_branch};
 pub use sums::margins;
 pub use voltage::Voltages;

@@ -84,6 +84,11 @@ pub fn with_room(
     best.outcome
 }
 
+/// Whether a schedule with room in voltages is less lawful or secure than one without, or has less room on a branch.
+pub fn is_harmed_by_room(roomy: &Outcome, plain: &Outcome) -> bool {
+    !harmed_periods(roomy, plain).is_empty() || with_less_on_branches(roomy, plain).next().is_some()
+}
+
 /// Plans that can't keep a voltage's room may enter branches' margins for it, at no charge. That makes them no cheaper.
 fn with_plans_of(mut own: Outcome, earlier: &Outcome) -> Outcome {
     if earlier.costs.cost_on_plan > earlier.costs.cost {

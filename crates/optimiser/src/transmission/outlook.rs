@@ -65,6 +65,7 @@ impl Outlook {
 }
 
 /// An outlook, and the way that each DC line may not run, if that has been settled.
+#[derive(Clone)]
 pub struct Conditions<'a> {
     outlook: Cow<'a, Outlook>,
     /// The mean of the buses' scales.

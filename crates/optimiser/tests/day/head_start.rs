@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use flexgate_optimiser::{AreaSet, Haste, HeadStart, Hurry, Leads, Outcome, Problem};
+use flexgate_optimiser::{AreaSet, Haste, HeadStart, Hurry, Leads, Outcome, Outlook, Problem};
+use grid::matpower::Cost;
 use rayon::prelude::*;
 use summary::Miss;
 use synthetic::summaries::stand_in;
@@ -122,9 +123,34 @@ fn a_rehearsal_on_stand_ins_leaves_fewer_steps_to_the_same_schedule() {
 fn sets_that_come_before_the_gate_are_taken_in() {
     let storm = storm(1);
     let head_start = storm.rehearsed(0.0, AT_EASE);
-    assert!(storm.on_guesses(1, 0.0, |day| head_start.catch_up(day, AT_EASE)));
-    assert!(!storm.on_guesses(1, 500.0, |day| head_start.copy().catch_up(day, AT_EASE)));
+    assert!(storm.on_guesses(1, 0.0, |day| head_start.catch_up(day, 0.025, AT_EASE)));
+    assert!(!storm.on_guesses(1, 500.0, |day| {
+        head_start.copy().catch_up(day, 0.025, AT_EASE)
+    }));
     assert!(storm.solve_from(head_start)[0].is_resumed);
+}
+
+#[test]
+fn a_slow_day_goes_deeper_with_each_wave_though_its_rehearsal_has_not_ended() {
+    let fleet = enlarged(Fleet::generated(AREAS, 16, 1).with_ramps(0.1), 0);
+    let (storm, head_start) = (Storm::new(fleet, 3), HeadStart::default());
+    storm.on_guesses(3, 0.0, |day| {
+        let is_stopped = std::sync::OnceLock::new();
+        let haste = || {
+            if head_start.is_past_waypoint() {
+                _ = is_stopped.set(Haste::Cancelled);
+            }
+            *is_stopped.get().unwrap_or(&Haste::None)
+        };
+        head_start.rehearse(&Leads::default(), day, &haste);
+    });
+    assert!(!head_start.has_chosen());
+    let [before, cold] = storm.solve_from(head_start.copy());
+    assert!(storm.on_guesses(0, 0.0, |day| head_start.catch_up(day, 0.0, AT_EASE)));
+    let [after, _] = storm.solve_from(head_start);
+    let steps = [&after, &before, &cold].map(|it| it.steps);
+    assert!(before.is_resumed && after.is_resumed);
+    assert!(steps.is_sorted_by(|a, b| a < b), "{steps:?}");
 }
 
 #[test]
@@ -244,12 +270,17 @@ fn a_solve_that_goes_on_has_the_real_plans_and_prices() {
 
 /// The town's own plant is too small to keep the limit, so the last cycle's is broken at its full penalty.
 #[test]
-fn a_limit_from_the_last_cycle_leaves_a_bound_as_close_as_from_nothing() {
+fn a_limit_that_the_rehearsal_found_no_worse_than_a_fresh_one_is_trusted() {
     let mut fleet = enlarged(weak_lines(), 0);
-    fleet.case.generators.last_mut().unwrap().p_max = 10.0;
-    fleet.rules.carried = Some((fleet.solve().security.carried, 1));
+    fleet.members.clear();
+    let plant = fleet.case.generators.last_mut().unwrap();
+    (plant.p_max, plant.cost) = (20.0, Some(Cost::Polynomial(vec![0.0, 200.0])));
+    fleet.outlooks = vec![Outlook::intact(2.5); 4];
+    for _cycle in 0..3 {
+        fleet.rules.carried = Some((fleet.solve().security.carried, 0));
+    }
     let storm = Storm::new(fleet, 0);
-    let [own, cold] = storm.solve_from(storm.rehearsed(0.0, AT_EASE));
-    let [own, cold] = [own, cold].map(|it| it.costs.cost_lower_bound / it.costs.cost);
-    assert!(cold > 0.99 && own > 0.99, "{own} against {cold}");
+    let [own, _] = storm.solve_from(storm.rehearsed(0.0, AT_EASE));
+    assert!(own.is_resumed && own.penalty > 0.0, "{own}");
+    assert!(own.costs.cost_lower_bound > 0.999 * own.costs.cost, "{own}");
 }

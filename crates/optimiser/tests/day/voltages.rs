@@ -1,11 +1,15 @@
 //! Room in voltages for the areas' stated errors.
 
-use flexgate_optimiser::{Haste, Outcome};
+use std::sync::Arc;
+
+use flexgate_optimiser::{Haste, Leads, Outcome};
 use grid::Complex;
 use summary::Miss;
 
 use crate::by_hand::{pair, plant};
 use crate::fleet::{Fleet, assert_near, rectangle, summary};
+use crate::large::enlarged;
+use crate::secure::tripping;
 
 const LINE: Complex = Complex::new(0.03, 0.2);
 pub const MORE_LOAD: Miss = Miss {
@@ -22,6 +26,14 @@ pub fn down_a_long_line(least_mw: f64, miss: Miss) -> Fleet {
     let set = rectangle([least_mw, 50.0], [-1e-4, 1e-4]);
     fleet.members[0].summary = summary(1, [40.0, 0.0], &set, Vec::new());
     fleet.members[0].summary.periods[0].miss = Some(miss);
+    fleet
+}
+
+/// Idle buses make its grid a large one, and the trip of one of them makes its day slow to solve.
+fn slowed(fleet: Fleet) -> Fleet {
+    let spur = fleet.case.branches.len();
+    let mut fleet = enlarged(fleet, 0);
+    fleet.rules.contingencies = vec![tripping(&[spur], &[], &[])];
     fleet
 }
 
@@ -54,6 +66,19 @@ fn a_miss_leaves_a_bus_within_its_limit_and_an_area_within_its_supply() {
         let costs = outcome.costs;
         assert!(costs.cost_lower_bound > 0.995 * costs.cost, "{outcome}");
     }
+}
+
+#[test]
+fn a_slow_day_keeps_the_room_in_its_first_solve() {
+    let (sender, told) = std::sync::mpsc::channel();
+    let leads = Leads::default().telling(Arc::new(move |it| sender.send(it).unwrap()));
+    let outcome = slowed(down_a_long_line(0.0, MORE_LOAD)).solve_from(&leads, 2, &|| Haste::None);
+    let after = voltage_after(&outcome, Complex::new(6.0, 3.0));
+    assert!((0.95..0.96).contains(&after), "{after}");
+    assert_eq!(
+        (told.try_iter().count(), outcome.voltage_shortages),
+        (1, vec![])
+    );
 }
 
 #[test]
@@ -102,9 +127,10 @@ fn room_in_a_voltage_overloads_no_branch() {
     fleet.case.branches.push(line);
     fleet.case.generators.push(plant(2, 50.0, 20.0));
     fleet.rules.responses = vec![1.0, 0.0];
-    let outcome = fleet.solve();
-    assert!(outcome.violations.is_none(), "{outcome}");
-    assert_eq!(outcome.voltage_shortages.len(), 1);
+    for outcome in [fleet.solve(), slowed(fleet).solve()] {
+        assert!(outcome.violations.is_none(), "{outcome}");
+        assert_eq!(outcome.voltage_shortages.len(), 1);
+    }
 }
 
 #[test]
@@ -128,17 +154,19 @@ fn a_generated_fleet_keeps_the_room() {
 
 #[test]
 fn plans_that_lack_the_room_make_stored_energy_no_dearer() {
-    let [with, without] = [MORE_LOAD, Miss::default()].map(|miss| {
-        let mut fleet = down_a_long_line(0.0, miss);
-        fleet.members[0].summary.periods[0].plan[0] = 30.0;
-        fleet.case.generators.push(plant(0, 500.0, 90.0));
-        fleet.case.generators[0].p_max = 100.0;
-        fleet.solve()
-    });
-    assert!(with.setpoints[0][0][0] < 29.0, "{with}");
-    assert_near(
-        with.stored_energy_prices[0],
-        without.stored_energy_prices[0],
-        0.01,
-    );
+    for size in [std::convert::identity, slowed] {
+        let [with, without] = [MORE_LOAD, Miss::default()].map(|miss| {
+            let mut fleet = down_a_long_line(0.0, miss);
+            fleet.members[0].summary.periods[0].plan[0] = 30.0;
+            fleet.case.generators.push(plant(0, 500.0, 90.0));
+            fleet.case.generators[0].p_max = 100.0;
+            size(fleet).solve()
+        });
+        assert!(with.setpoints[0][0][0] < 29.0, "{with}");
+        assert_near(
+            with.stored_energy_prices[0],
+            without.stored_energy_prices[0],
+            0.01,
+        );
+    }
 }

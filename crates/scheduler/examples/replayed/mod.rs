@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use bytes::Bytes;
 use flexgate_scheduler::Inputs;
-use optimiser::{Area, AreaSet, Offer, Outlook, Prices};
+use optimiser::{Area, AreaSet, Offer, Outlook, Prices, Shape, grouped};
 use rayon::prelude::*;
 use summary::Summary;
 
@@ -68,18 +68,18 @@ pub fn read(fleet: &Path, folder: impl Fn(&str) -> PathBuf + Sync) -> anyhow::Re
     Ok(areas.into_iter().map(member).collect())
 }
 
+/// In full teams, as a scheduler does.
 pub fn prepare(members: &[&Member]) -> anyhow::Result<Vec<AreaSet>> {
-    let prepare = |members: &[&Member]| {
-        let summaries = members.iter().map(|it| Summary::decode(&it.payload));
-        let sets = AreaSet::prepare(&summaries.collect::<Result<Vec<_>, _>>()?);
-        let named = |(set, it): (Result<_, _>, &&Member)| set.context(it.settings.id.clone());
-        sets.into_iter().zip(members).map(named).collect()
-    };
-    let sets: Vec<Vec<_>> = members
-        .par_chunks(48)
-        .map(prepare)
-        .collect::<anyhow::Result<_>>()?;
-    Ok(sets.into_iter().flatten().collect())
+    let name = |at: usize| members[at].settings.id.clone();
+    let shapes = members.par_iter().enumerate().map(|(at, it)| {
+        let shape = Shape::new(&Summary::decode(&it.payload)?);
+        Ok((at, shape.with_context(|| name(at))?))
+    });
+    let teams = grouped(shapes.collect::<anyhow::Result<_>>()?, |it| &it.1);
+    let mut sets: Vec<_> = (teams.into_par_iter().flat_map_iter(AreaSet::of_group)).collect();
+    sets.sort_by_key(|it| it.0);
+    let named = |(at, set): (usize, Result<_, _>)| set.with_context(|| name(at));
+    sets.into_iter().map(named).collect()
 }
 
 /// Changes the loads by a wave of this height, as a share.

@@ -16,6 +16,8 @@ pub type Room = Arc<[[f64; 2]]>;
 
 /// A solve that goes on from a rehearsal keeps between these multiples of the need.
 const KEPT: [f64; 2] = [1.05, 1.3];
+/// The plans' dispatch stands for the schedule's, and for its neighbours'. So this multiple of its need is kept.
+const FORESEEN: f64 = 1.2;
 /// Passing a limit by less than this is rounding, in per unit.
 const ROUNDING_PU: f64 = 1e-4;
 
@@ -34,8 +36,15 @@ impl Voltages<'_> {
         self.judge(outcome).outcome
     }
 
+    /// Whether any area states errors.
+    pub fn may_be_missed(&self) -> bool {
+        let states_errors =
+            |period| (self.0.areas.iter()).any(|it| it.may_miss(period).1 != Miss::default());
+        (0..self.0.outlooks.len()).any(states_errors)
+    }
+
     /// For each period and bus, the fall and the rise in per unit.
-    pub fn needs(&self, crew: &Crew, states: &[GridState]) -> Vec<Vec<[f64; 2]>> {
+    pub fn needs(&self, crew: &Crew, states: &[&GridState]) -> Vec<Vec<[f64; 2]>> {
         let Problem {
             grid,
             rules,
@@ -48,12 +57,10 @@ impl Voltages<'_> {
 
     pub(super) fn judge(&self, mut outcome: Outcome) -> Judged {
         let (grid, areas) = (self.0.grid, self.0.areas);
-        let states_errors =
-            |period| (areas.iter()).any(|it| it.may_miss(period).1 != Miss::default());
         let mut needs = Vec::new();
-        if outcome.ending != Ending::Failed && (0..self.0.outlooks.len()).any(states_errors) {
+        if outcome.ending != Ending::Failed && self.may_be_missed() {
             needs = Crew::with(self.0.useful_threads(), |crew| {
-                self.needs(crew, &outcome.periods)
+                self.needs(crew, &Vec::from_iter(&outcome.periods))
             });
         }
         let mut all = Vec::new();
@@ -85,6 +92,12 @@ impl Voltages<'_> {
         outcome.voltage_shortages = all;
         Judged { outcome, needs }
     }
+}
+
+/// For what the plans' dispatch needs.
+pub fn foreseen(needs: &[[f64; 2]]) -> Room {
+    let each = needs.iter().map(|it| it.map(|pu| FORESEEN * pu));
+    each.collect()
 }
 
 /// Room that was found for other misses changes only as far as it must, since any change sets a solve back.

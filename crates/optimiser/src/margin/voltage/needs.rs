@@ -26,7 +26,7 @@ pub fn needs(
     (grid, rules): (&Transmission, &Rules),
     outlooks: &[Outlook],
     areas: &[Area],
-    states: &[GridState],
+    states: &[&GridState],
 ) -> Vec<Vec<[f64; 2]>> {
     let outlooks = Vec::from_iter(outlooks.iter().map(Conditions::from));
     let mut all = Vec::new();
@@ -37,7 +37,7 @@ pub fn needs(
             let mut needs = vec![[0.0; 2]; grid.buses.len()];
             let boxes = by_bus(areas, period);
             for island in &islands {
-                let point = Point::new((grid, island), outlook, &rules.responses, &states[period]);
+                let point = Point::new((grid, island), outlook, &rules.responses, states[period]);
                 let live = Vec::from_iter(boxes.iter().filter(|it| island.is_live[*it.0]));
                 add_island(&point, &live, &mut needs);
             }
