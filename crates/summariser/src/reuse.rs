@@ -224,14 +224,11 @@ fn compare(run: &Run, period: usize, old: &Frame, fresh: &Frame) -> Result<(), C
             true
         } else if period == 0 || run.fleet.patterns.is_empty() {
             offered(stores) >= ENOUGH
-        } else if period < STEADY_FROM {
-            // A store in no class that has little left would curb them all.
-            let lone = stores
-                .enumerate()
-                .filter(|it| run.fleet.energy(it.0) == 0.0);
-            fit(lone.map(|it| it.1)) >= ENOUGH_LATER
         } else {
-            offered(stores) >= ENOUGH_LATER
+            // A store in no class that has little left would curb them all.
+            let lone = (stores.clone().enumerate()).filter(|it| run.fleet.energy(it.0) == 0.0);
+            fit(lone.map(|it| it.1)) >= ENOUGH
+                && (period < STEADY_FROM || offered(stores) >= ENOUGH_LATER)
         }
     };
     if !old.has_patterns(&fresh.patterns) {

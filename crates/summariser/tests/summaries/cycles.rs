@@ -120,7 +120,7 @@ fn a_small_charger_that_is_in_no_class_may_be_used_without_a_new_proof_of_the_da
     };
     assert_eq!([-0.02, 0.02].map(open_after), [1, 1]);
     // With so little left, the old proofs would curb the battery.
-    assert_eq!(open_after(-0.045), PERIODS);
+    assert_eq!([-0.03, -0.045].map(open_after), [PERIODS; 2]);
 }
 
 #[test]
