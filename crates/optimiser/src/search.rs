@@ -118,7 +118,7 @@ pub fn descend<'a>(
     let mut search = Search::new(roster, &mut joint, Incumbent::new(Candidate::none()), true);
     (search.to_come, search.patience) = (Some(to_come), patience);
     search.review_soon();
-    search.step_to_proof(&mut joint, 1, STRAIGHT_MULTIPLE, haste);
+    search.step_to_proof(&mut joint, FEWEST_WAVE_STEPS, STRAIGHT_MULTIPLE, haste);
     search.start
 }
 
@@ -414,6 +414,9 @@ impl<'a> Search<'a> {
             }
             self.share_of_savings = Some(distance * gap_multiple * self.incumbent.savings_left());
             self.roster.day.rehearsal.inspect(|it| it.note_step());
+            if self.to_come.is_some() && distance <= WAYPOINT_GAP {
+                joint.go_no_deeper();
+            }
             if self.is_at_waypoint(joint, gap, distance) {
                 self.leave_start(joint, false);
                 if self.to_come.is_some() {

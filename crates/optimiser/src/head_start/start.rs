@@ -108,7 +108,6 @@ impl Start {
             Some(Self {
                 waypoint: deeper.waypoint,
                 memories: deeper.memories,
-                softness: deeper.softness,
                 patience: if self.is_early() {
                     deeper.patience
                 } else {

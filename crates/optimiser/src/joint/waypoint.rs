@@ -90,6 +90,11 @@ impl<'a> Joint<'a> {
         }
     }
 
+    /// Has the next step aim no lower than the last did.
+    pub fn go_no_deeper(&mut self) {
+        self.barrier = self.barrier.max(self.reached);
+    }
+
     /// Takes a step that goes no deeper than the waypoint.
     pub fn hover(&mut self, at: &Waypoint) -> f64 {
         let gap = self.improve(0.0);

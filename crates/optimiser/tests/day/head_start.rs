@@ -146,7 +146,10 @@ fn a_slow_day_goes_deeper_with_each_wave_though_its_rehearsal_has_not_ended() {
     });
     assert!(!head_start.has_chosen());
     let [before, cold] = storm.solve_from(head_start.copy());
-    assert!(storm.on_guesses(0, 0.0, |day| head_start.catch_up(day, 0.0, AT_EASE)));
+    // However many waves there are, the waypoint stays where a late set can still come in.
+    for _wave in 0..6 {
+        assert!(storm.on_guesses(1, 0.0, |day| head_start.catch_up(day, 0.0, AT_EASE)));
+    }
     let [after, _] = storm.solve_from(head_start);
     let steps = [&after, &before, &cold].map(|it| it.steps);
     assert!(before.is_resumed && after.is_resumed);
