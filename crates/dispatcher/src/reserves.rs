@@ -11,6 +11,8 @@ use grid::{Day, Limit};
 const FEEDBACK: f32 = 1.15;
 /// About the share of a shortfall whose direction the proof loses in a mesh.
 const TURNED: f32 = 0.3;
+/// About what Q does to a voltage, as a share of what a disc of its size does.
+const REACTIVE: f32 = 0.5;
 /// A typical least squared voltage.
 const LOW: f32 = 0.85;
 
@@ -45,16 +47,47 @@ impl Reserves {
     /// itself sets aside a little less.
     pub fn of(day: &Day, pieces: &[Piece], cases: &[Case]) -> Self {
         let cases = from_fn(|lane| cases[lane % cases.len()]);
-        dispatch!(simd => Self::estimate(simd, day, pieces, cases))
+        dispatch!(simd => Self::estimate(simd, day, pieces, injected(simd, day, cases)))
+    }
+
+    /// The same for witnesses, which a proof can pull. Comparison networks know that a cloud only raises a falling curve's Q.
+    pub fn of_witnesses(day: &Day, pieces: &[Piece], cases: &[Case]) -> Self {
+        let mut found = Self::of(day, pieces, cases);
+        if !day.devices.iter().any(|it| it.crosses_knees) {
+            return found;
+        }
+        let cases = from_fn(|lane| cases[lane % cases.len()]);
+        let mut raised = vec![F32s::ZERO; day.network.buses.len()];
+        for (lane, case) in cases.iter().enumerate() {
+            for (own, &q) in raised.iter_mut().zip(&day.period(case.0).one_way_q) {
+                own.0[lane] = q.max(0.0) as f32;
+            }
+        }
+        let lighter = dispatch!(simd => {
+            let (mut flows, ranges) = injected(simd, day, cases);
+            for (flow, raised) in flows.iter_mut().zip(&raised) {
+                flow.error = (flow.error - raised.load(simd)).max(0.0);
+            }
+            Self::estimate(simd, day, pieces, (flows, ranges))
+        });
+        dispatch!(simd => for ([below, above], lighter) in found.voltages.iter_mut().zip(&lighter.voltages) {
+            let [least, most] = [&lighter[1], &*above].map(|it| it.load(simd));
+            above.store(least + (most - least) * REACTIVE);
+            *below = lighter[0];
+        });
+        found.currents = lighter.currents;
+        found
     }
 
     #[inline(always)]
-    fn estimate<S: Simd>(simd: S, day: &Day, pieces: &[Piece], cases: [Case; F32s::LANES]) -> Self {
+    fn estimate<S: Simd>(
+        simd: S,
+        day: &Day,
+        pieces: &[Piece],
+        (mut flows, ranges): (Vec<Flow<S>>, Vec<[F32s; 2]>),
+    ) -> Self {
         let network = &day.network;
-        let ((mut flows, ranges), mut shares) = (
-            injected(simd, day, cases),
-            Vec::with_capacity(pieces.iter().map(|it| it.ratings.len()).sum()),
-        );
+        let mut shares = Vec::with_capacity(pieces.iter().map(|it| it.ratings.len()).sum());
         for piece in pieces {
             pass(simd, piece, &mut flows, &mut shares);
         }

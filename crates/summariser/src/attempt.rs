@@ -18,6 +18,8 @@ use crate::{Error, Run, crescent, facets, retreat};
 
 /// The most of the day's energy that one period may need however it is scheduled.
 const MOST_STANDING_USE: f64 = 0.04;
+/// A lens that needs more may have this much, since the other choice is a speck or a refusal.
+const LENS_STANDING_USE: f64 = 0.08;
 /// To avoid a refusal, a period of a short day may need its share of this much, as its last hub does.
 const LAST_STANDING_USE: f64 = 0.9;
 /// What all periods together may need beyond their own shares.
@@ -60,7 +62,7 @@ pub struct Drafts<'a> {
 #[derive(Clone, Copy, Default)]
 pub struct Lessons {
     pub nudge: Option<thin::Precedent>,
-    /// How many steps a lens was widened by.
+    /// How many steps a lens was widened by. It is one more than there are if none would do.
     pub widening: usize,
     /// Its place among the [other centres](Run::other_centres), from the last.
     centre: Option<usize>,
@@ -221,7 +223,12 @@ impl<'a> Attempts<'a> {
             self.drafts.lessons.nudge = None;
             return Ok(attempt);
         }
-        let last = MOST_STANDING_USE.max(LAST_STANDING_USE / self.drafts.run.day.periods as f64);
+        let most = if traced.is_lens() {
+            LENS_STANDING_USE
+        } else {
+            MOST_STANDING_USE
+        };
+        let last = most.max(LAST_STANDING_USE / self.drafts.run.day.periods as f64);
         let may_spend = self.drafts.spare_use.min(self.drafts.most_use) < last;
         // A lens swings about as much everywhere, so shrinking it would leave a speck at best.
         if !may_spend || !traced.is_lens() {
@@ -231,8 +238,13 @@ impl<'a> Attempts<'a> {
             }
         }
         // Spending more of the day's energy than planned is better than having no summary.
-        (self.drafts.spare_use, self.drafts.most_use) = (last, last);
-        self.prove(scribe, traced, learn)
+        let usual = std::mem::replace(&mut self.drafts.most_use, last);
+        self.drafts.spare_use = last;
+        let outcome = self.prove(scribe, traced, learn);
+        if traced.is_lens() {
+            self.drafts.most_use = usual;
+        }
+        outcome
     }
 }
 

@@ -65,7 +65,7 @@ impl<'a> Model<'a> {
                 figures.push(read);
             }
             for (cases, figures) in cases.chunks(LANES).zip(figures.chunks_mut(LANES)) {
-                let reserves = Reserves::of(day, &pieces, cases);
+                let reserves = Reserves::of_witnesses(day, &pieces, cases);
                 search.leave(figures, self.terms[alike[0]].1, |it| reserves.lanes(it));
                 for (lane, figures) in figures.iter_mut().enumerate() {
                     search.restrict(figures, |device| reserves.range(lane, device));

@@ -258,7 +258,11 @@ pub fn widened(
     let most = ROUNDED * drafts.run.checker.most_nudge_mva();
     let eases = scribe.stage.period().is_multiple_of(EASING_STRIDE);
     let mut outcome = Err(Setback::Thin);
-    let first = drafts.lessons.widening.saturating_sub(eases.into());
+    let first = drafts
+        .lessons
+        .widening
+        .saturating_sub(eases.into())
+        .min(WIDENINGS.len() - 1);
     for (place, share) in WIDENINGS.into_iter().enumerate().skip(first) {
         let mut wider = sketch.clone();
         for point in wider.points.iter_mut().filter(|_| place > 0) {
@@ -268,7 +272,10 @@ pub fn widened(
         match &mut outcome {
             Ok(attempt) => (attempt.is_nudged, drafts.lessons.widening) = (place > 0, place),
             Err(Setback::Rejected(_)) => {}
-            Err(_) => continue,
+            Err(_) => {
+                drafts.lessons.widening = place + 1;
+                continue;
+            }
         }
         break;
     }

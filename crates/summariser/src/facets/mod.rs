@@ -50,6 +50,11 @@ const FINEST: f64 = 1.0 / 4096.0;
 const SLIVER: f64 = 0.01;
 /// One with less than this may be a crescent. An ellipse of this fullness is 60 times as long as it is wide.
 const SLENDER: f64 = 0.2;
+/// Curves may take more off the tips of one with less than this than it is wide, so it is tried as a sliver too.
+const NARROW: f64 = 1.5;
+/// It takes other floors if they leave this share of its reach, and lengthen its ground by this share of its radius.
+const KEPT_REACH: f64 = 0.97;
+const WORTH_GROUND: f64 = 0.01;
 
 /// An edge shorter than this share of the radius may run any way, so its direction says nothing of its side.
 const SHORT: f64 = 0.03;
@@ -80,6 +85,13 @@ pub struct Chosen {
     pub least_use: f64,
     /// What their walls held before they moved in for the poles.
     pub reach: Polygon,
+}
+
+impl Chosen {
+    /// The length of what costs no energy.
+    fn ground(&self) -> f64 {
+        Polygon::within(self.facets.iter().map(|it| it.side(0.0))).diameter()
+    }
 }
 
 /// Facets that the triangulation supports. It tries harder while their least use is over `enough`.
@@ -114,13 +126,39 @@ pub fn choose(
             break;
         }
     }
-    let is_larger = |own: &Chosen| {
-        best.as_ref().is_none_or(|it| {
+    let is_narrow = !triangulation.has_edges() && (SLIVER..NARROW).contains(&shape.fullness);
+    let further = [
+        (shape.fullness < SLENDER, Care::Hull),
+        (is_narrow, Care::Width),
+    ];
+    for own in further
+        .into_iter()
+        .filter(|it| it.0)
+        .filter_map(|it| choose(it.1))
+    {
+        let is_larger = |it: &Chosen| {
             own.least_use <= it.least_use.max(enough) && own.reach.area() > it.reach.area()
-        })
-    };
-    let by_hull = (shape.fullness < SLENDER).then(|| choose(Care::Hull));
-    by_hull.flatten().filter(is_larger).or(best)
+        };
+        if best.as_ref().is_none_or(is_larger) {
+            best = Some(own);
+        }
+    }
+    // The ground of a narrow set is thinner still, and whatever a floor cuts off it is curtailed.
+    let uses_energy = triangulation.corners.iter().any(|it| it.share > 0.0);
+    let careful = [Care::Ground, Care::Gentle]
+        .into_iter()
+        .filter(|_| is_narrow && uses_energy);
+    for own in careful.filter_map(choose) {
+        let is_better = |it: &Chosen| {
+            own.least_use <= it.least_use
+                && own.reach.area() > KEPT_REACH * it.reach.area()
+                && own.ground() > it.ground() + WORTH_GROUND * shape.radius
+        };
+        if best.as_ref().is_none_or(is_better) {
+            best = Some(own);
+        }
+    }
+    best
 }
 
 fn assign(

@@ -86,3 +86,19 @@ fn a_set_that_is_narrow_for_its_nudge_is_better_than_a_refusal() {
     );
     assert_safe(&day, &full(&day).unwrap(), 3);
 }
+
+/// Only Q is free. The curve's knee bows the exchange within the band by about twice the largest nudge, which is also all the set's width in P.
+#[test]
+fn a_bow_that_is_deeper_than_a_set_is_wide_leaves_the_rest_of_its_length() {
+    let network = [
+        "2 1 8 0 0 0 1 1 0 20 1 1.1 0.9",
+        "1 2 0.001 0.002 0 0 0 0 0 0 1 -360 360",
+    ];
+    let devices = "roofs,2,solar,0,,,,1.025:0 1.065:-3.2\nmill,1,wind,0,1.2,,,\n";
+    let day = day("interface_voltage_pu = [1.015, 1.035]", network, devices, 1);
+    let certified = full(&day).unwrap();
+    assert_safe(&day, &certified, 3);
+    // The free Q, less the 0.8 Mvar that the curve swings, is 1.6. A bow takes 0.2 of that.
+    let set = slice(&certified.summary().periods[0], &[1.0]);
+    assert!(set.diameter() > 1.3, "{set:?}");
+}

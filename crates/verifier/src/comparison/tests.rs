@@ -369,6 +369,46 @@ fn one_point_with_its_own_tangents_has_next_to_no_slack() {
     assert!(count > 0);
 }
 
+/// `grid` would offer none of these loops, but the verifier doesn't take its word.
+#[test]
+fn a_loop_that_is_no_plain_mesh_is_refused() {
+    let day_of = |files| {
+        let area = Area::parse(&files).unwrap();
+        let mut day = area.day(&Conditions::new(area.forecast.start, 1)).unwrap();
+        (day.network.branches.iter_mut()).for_each(|it| it.limits = [1.0; 2]);
+        day
+    };
+    let accepts = |day: &Day, [from, to]: [usize; 2], spoil: fn(&mut grid::Branch)| {
+        let (mut day, impedance) = (day.clone(), Complex::new(0.01, 0.01));
+        let mut tie = grid::Branch {
+            from,
+            to,
+            impedance,
+            tap: Complex::ONE,
+            ..day.network.branches[0].clone()
+        };
+        spoil(&mut tie);
+        day.network.branches.push(tie);
+        Tree::opened_at(&day, &[[from, to]]).is_ok()
+    };
+    let mut regulated = day_of(curved_regulators(1));
+    assert!(accepts(&regulated, [0, 2], |_| ()));
+    assert!(!accepts(&regulated, [0, 2], |it| it.tap *= 1.01));
+    assert!(!accepts(&regulated, [0, 2], |it| it.impedance.im = -0.01));
+    assert!(!accepts(&regulated, [0, 2], |it| it.limits = [f64::INFINITY; 2]));
+    for branch in &mut regulated.network.branches {
+        branch.impedance.im = branch.impedance.im.abs();
+    }
+    let held = regulated.network.branches[regulated.network.regulators[0].branch].to;
+    assert!(!accepts(&regulated, [0, held], |_| ()));
+
+    let mut split = day_of(curved_busbars(&mut ChaCha8Rng::seed_from_u64(0)));
+    let heads = [0, 1].map(|it| split.network.branches[split.split_busbars[it]].to);
+    assert!(!accepts(&split, heads, |_| ()));
+    split.split_busbars.clear();
+    assert!(accepts(&split, heads, |_| ()));
+}
+
 /// A series capacitor turns a falling curve's feedback round, so that the bus can rest at three voltages.
 #[test]
 fn a_network_with_several_states_is_refused() {

@@ -59,10 +59,14 @@ pub struct Held {
 
 impl Tree {
     pub fn new(day: &Day) -> Result<Self, Cause> {
+        Self::opened_at(day, &Opened::new(&day.network).ok_or(NO_TREE)?.openings)
+    }
+
+    /// Each of the `openings` has two buses, and the branches between them end at a copy of the second.
+    pub(super) fn opened_at(day: &Day, openings: &[[usize; 2]]) -> Result<Self, Cause> {
         let grid::Network {
             buses, branches, ..
         } = &*day.network;
-        let openings = Opened::new(&day.network).ok_or(NO_TREE)?.openings;
         let splits = day.split_busbars.len().saturating_sub(1);
         if splits > 0 && !openings.is_empty() {
             return Err(NO_TREE);
@@ -155,7 +159,9 @@ impl Tree {
                     span,
                 }
             }));
-            let is_plain = |it: &Member| it.span.compared > 0.0 && it.most_loss.is_finite();
+            let is_plain = |it: &Member| {
+                it.span.held.is_none() && it.span.compared > 0.0 && it.most_loss.is_finite()
+            };
             if group.contains(&0) || !members.iter().all(is_plain) {
                 return Err(NO_TREE);
             }
