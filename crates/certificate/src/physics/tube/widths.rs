@@ -146,10 +146,10 @@ impl Widths {
     }
 }
 
-/// A width that holds a `fall` which left out the losses. Those add a quarter to it, and more on the weak feeders that
+/// A width that holds a `fall` which left out the losses. Those add a quarter to it, and over half on the weak feeders that
 /// fall furthest. A width that proves too narrow costs a whole second proof.
 fn foreseen(fall: f32) -> f32 {
-    0.004 + (1.3 + 4.0 * fall) * fall
+    0.004 + (1.55 + 5.0 * fall) * fall
 }
 
 /// About the most that forecast error at a mesh's own buses moves any e, with no feedback.
