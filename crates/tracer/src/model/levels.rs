@@ -10,9 +10,6 @@ pub const MAJOR_PERCENT: f32 = 1.0;
 /// What a section and a node of a mesh cost an iteration, against one bus of a walk.
 const SECTION_COST: usize = 6;
 const NODE_COST: usize = 25;
-/// An ordinary trunk has 50 to 110 sections in its trees, whatever the area's size. More mean long
-/// weak feeders, where steps on the trunk alone cost more than they save.
-const MOST_TRUNK_SECTIONS: usize = 140;
 
 /// Some of the model's sections, with their meshes.
 #[derive(Clone)]
@@ -79,7 +76,7 @@ impl Level {
 
     /// Whether steps on it alone pay.
     pub fn is_small_part_of(&self, whole: &Self, sections: &[Section]) -> bool {
-        self.trees.len() <= MOST_TRUNK_SECTIONS && 2 * self.cost(sections) <= whole.cost(sections)
+        2 * self.cost(sections) <= whole.cost(sections)
     }
 
     /// About what an iteration on it costs.
