@@ -30,6 +30,8 @@ const HASTY_GAP: f32 = 4.0;
 /// The devices' μ at a cold start, and the share of it that each calm iteration keeps.
 const COLD_BARRIER: f32 = 0.25;
 const COOLING: f32 = 0.3;
+/// The first of those for a thrifty lane, unless it has failed already.
+const THRIFTY_BARRIER: f32 = 0.02;
 /// A cold lane waits for calm iterations at most this often.
 const MOST_WAITS: u32 = 30;
 const MOST_RETREATS: u32 = 10;
@@ -119,14 +121,14 @@ pub struct Course {
 impl Course {
     /// A cold lane starts with barriers so large that its problem is nearly quadratic.
     pub fn new(plan: Plan, warm: bool) -> Self {
-        let heat = if warm {
-            1.0
-        } else {
-            (COLD_BARRIER / plan.device_barrier).max(1.0)
+        let barrier = match (warm, plan.thrifty) {
+            (true, _) => 0.0,
+            (false, true) => THRIFTY_BARRIER,
+            (false, false) => COLD_BARRIER,
         };
         Self {
             plan,
-            heat,
+            heat: (barrier / plan.device_barrier).max(1.0),
             age: 0,
             waits: 0,
             retreats: 0,
@@ -140,7 +142,13 @@ impl Course {
         }
     }
 
-    pub fn decide(&mut self, report: &Report, lane: usize) -> Decision {
+    /// Whether its gap alone calls for another step.
+    pub fn lags(&self, report: &Report, lane: usize) -> bool {
+        !self.finished && report.gap.0[lane] > self.plan.gap * self.leniency()
+    }
+
+    /// A thrifty lane that [lags](Self::lags) may still end with `spared` times its plan's gap.
+    pub fn decide(&mut self, report: &Report, lane: usize, spared: f32) -> Decision {
         self.awaits_mend = false;
         if self.finished {
             return self.reconsider(report, lane);
@@ -155,6 +163,11 @@ impl Course {
             return Decision::Retreat;
         }
         self.allowed_gap = self.plan.gap * self.leniency();
+        let is_spared = (self.allowed_gap..self.plan.gap * spared).contains(&gap);
+        if self.plan.thrifty && is_spared {
+            // A mend may cost no more for that, since a large one goes astray.
+            self.allowed_gap += gap;
+        }
         let exact = sound
             && moved
                 <= if self.plan.hasty {
@@ -175,6 +188,7 @@ impl Course {
         // Multipliers that grew near collapse say nothing of what a dispatch can mend.
         let is_beyond_help = hopeless && self.retreats == 0;
         if stuck && !is_beyond_help && !feasible && has_nothing && self.may_restart {
+            self.plan.thrifty = false;
             *self = Self::new(self.plan, false);
             return Decision::Restart;
         }

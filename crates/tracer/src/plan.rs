@@ -65,6 +65,7 @@ pub struct Plan {
     /// Whether the gap grows as the lane ages, and broken limits may be mended.
     pub hasty: bool,
     pub tentative: bool,
+    pub thrifty: bool,
     pub ends_may_part: bool,
     /// Whether the lane is to be solved at all.
     pub active: bool,
@@ -95,6 +96,7 @@ impl Plan {
             pull: FOLLOWER_PULL,
             hasty: task.hasty,
             tentative: task.tentative,
+            thrifty: task.thrifty && task.hasty,
             ends_may_part: task.ends_may_part,
             active: true,
         }
@@ -119,6 +121,7 @@ impl Plan {
             excess: slack / 10.0,
             gap: 3e-3 * self.size,
             hasty: false,
+            thrifty: false,
             ..self
         }
     }

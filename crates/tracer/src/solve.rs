@@ -10,12 +10,16 @@ use crate::limits::Limits;
 use crate::plan::Plan;
 use crate::ring::{Estimates, Path};
 use crate::search::{Report, Search};
-use crate::{LANES, Status};
+use crate::{LANES, Model, Status};
 
 /// A tolerance so wide that nothing needs mending.
 const UNMENDED: f32 = 1e9;
 /// For each step of the grids.
 const MOST_TRUNK_STEPS: usize = 5;
+/// What a step must be able to gain in all its lanes together, in their plans' gaps.
+const WORTH_A_STEP: f32 = 128.0;
+/// With fewer buses than this, a step is cheap beside the rest of a period, and is worth less in proportion.
+const DEAR_BUSES: f32 = 1000.0;
 
 /// What a solve leaves.
 #[derive(Default)]
@@ -46,7 +50,9 @@ impl Solved {
         search.start(plans, path, Some(estimates));
         loop {
             let report = search.evaluate(&courses, path, leader);
-            let decisions: [Decision; LANES] = from_fn(|lane| courses[lane].decide(&report, lane));
+            let spared = spared(search.model, &courses, &report);
+            let decisions: [Decision; LANES] =
+                from_fn(|lane| courses[lane].decide(&report, lane, spared));
             let [keep, retreat, restart] = [Decision::Keep, Decision::Retreat, Decision::Restart]
                 .map(|kind| decisions.map(|decision| decision == kind));
             self.keep(search, path, keep);
@@ -103,6 +109,13 @@ impl Solved {
             search.mend(mended, &path.positions, &mut self.positions);
         }
     }
+}
+
+/// A step costs as much for one lane as for all. So the thrifty lanes that lag share what it would have to gain.
+fn spared(model: &Model, courses: &[Course; LANES], report: &Report) -> f32 {
+    let lagging = (0..LANES).filter(|&lane| courses[lane].lags(report, lane));
+    let worth = WORTH_A_STEP * (model.members.len() as f32 / DEAR_BUSES).min(1.0);
+    worth / lagging.count().max(1) as f32
 }
 
 /// One step of the grids. The trunk, where most of the work lies, takes as many as it needs to settle.

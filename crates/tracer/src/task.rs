@@ -33,6 +33,9 @@ pub struct Task<'a> {
     pub hasty: bool,
     /// Gives up on a badly broken limit in a few steps, though a few more might have mended it.
     pub tentative: bool,
+    /// Whether a hasty lane may also stop short where few others need a step, and starts with less care when cold.
+    /// On a large network, one in a batch may then fall a few percent short.
+    pub thrifty: bool,
 }
 
 impl Task<'_> {
@@ -49,6 +52,7 @@ impl Task<'_> {
             rough: false,
             hasty: false,
             tentative: false,
+            thrifty: false,
         }
     }
 }

@@ -26,6 +26,8 @@ pub use rings::bearing;
 const STRAIN_KEPT: f64 = 0.9;
 const STRAIN_GAIN: f64 = 0.5;
 const MOST_STRAIN: f64 = 0.15;
+/// The least share of its diameter that a broad region's width is. A square's is a half.
+const BROAD: f64 = 0.25;
 
 /// One lane's task, and where it last ended. Exchanges are per unit.
 #[derive(Clone, Copy, Debug)]
@@ -177,6 +179,11 @@ impl Layout {
             self.levels += 1;
             self.replace(probes);
         }
+    }
+
+    /// Whether the boundary was far from slender when last adapted.
+    pub fn is_broad(&self) -> bool {
+        self.width < self.diameter && self.width > BROAD * self.diameter
     }
 
     pub fn levels(&self) -> usize {

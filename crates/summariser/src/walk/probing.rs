@@ -88,6 +88,8 @@ impl Walker<'_> {
             layout.boundary().len()
         };
         let hinted = layout.spread(outer::most_hints(day, probes));
+        // The first period is followed, and a slender set has no width to give. A comparison costs far more than any step.
+        let is_thrifty = period > 0 && layout.is_broad() && !day.is_compared();
         let mut has_room = true;
         for (batch, probes) in self.leg.stance.layout.batches() {
             meter.pulse()?;
@@ -100,6 +102,7 @@ impl Walker<'_> {
                 // Whatever a pinned one falls short by is curtailed all day.
                 rough: !(is_on_boundary(probe) || is_refined && probe.is_pinned),
                 hasty: true,
+                thrifty: is_thrifty,
                 ..Task::new(
                     periods[usize::from(self.leg.stance.contest.is_firm(probe))],
                     probe.goal,

@@ -54,6 +54,25 @@ fn mended_witnesses_keep_the_limits_and_reach_as_far_in_fewer_steps() {
 }
 
 #[test]
+fn thrifty_lanes_take_fewer_steps_and_reach_nearly_as_far() {
+    let day = congested(7, 1_500, false);
+    let thrift = |_, tasks: &mut [Task]| tasks.iter_mut().for_each(|it| it.thrifty = true);
+    let ((hasty, slow), (thrifty, quick)) = (walk(&day, true, |_, _| ()), walk(&day, true, thrift));
+    assert!(10 * quick < 9 * slow, "{quick} steps for {slow}");
+
+    let mut shortfalls = Vec::new();
+    for (hasty, thrifty) in hasty.iter().zip(&thrifty) {
+        shortfalls.extend((0..LANES).map(|lane| {
+            let lead = complex(hasty[lane].exchange) - complex(thrifty[lane].exchange);
+            support(direction(lane), lead) / diameter(hasty)
+        }));
+    }
+    let mean = shortfalls.iter().sum::<f64>() / shortfalls.len() as f64;
+    let most = shortfalls.into_iter().fold(0.0, f64::max);
+    assert!(mean < 5e-4 && most < 0.04, "{mean} and {most} short");
+}
+
+#[test]
 fn a_lane_that_jumps_to_the_opposite_side_still_keeps_the_limits() {
     let day = congested(7, 800, false);
     let jump =
