@@ -65,6 +65,7 @@ The [docs](../README.md) describe the present.
 | | [layout](layout.md) | Fewer witnesses, placed by a shortest path |
 | | [mesh-tail](mesh-tail.md) | Street grids with forecast errors |
 | | [flat-profile](flat-profile.md) | What limits a storm, and why its time resists cuts |
+| | [streets](streets.md) | Why a storm was not halved, and the roof of a hierarchy |
 | | [waiting](waiting.md) | Asking for tables before they are read |
 | | [stretches](stretches.md) | How an easy day is walked, and what else was tried for a storm's time |
 | Areas | [area](area.md) | The area process |

@@ -14,7 +14,7 @@ use crate::poles::Key;
 
 /// The most periods in a short stretch. A day has eight.
 pub const STRETCH: usize = 12;
-/// Longer ones, each with the most effort that it serves. Those come to about two seconds a day, and five.
+/// Longer ones, each with the most effort that it serves. Those come to at most about three seconds a day, and nine.
 const LONG_STRETCHES: [(usize, usize); 2] = [(96, 300_000), (32, 700_000)];
 
 /// A period that is yet to be proved, with the key to its poles once that is traced.
