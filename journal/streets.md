@@ -34,7 +34,7 @@ These are ms, over 60 areas of 1,594 buses in the mean. In the *stand-ins*, each
 | **all** | **625** | **260** | **380** |
 
 So the roof of the hierarchy is **1.6 times**. That is generous, since the stand-ins also lose their low-voltage rings and street meshes, which a surrogate for trees would leave whole.
-Weak feeders have no grids to cut. They are 3% of the areas and a sixth of the time.
+Weak feeders have no grids to cut. They are 3% of the areas and about a seventh of the time.
 
 Two times would need the surrogates, and then a fifth off all that is left. It would also take a new kind of element in the tracer, the prover and the evidence, with coordinates
 that alone use half of the allowance for area. We judged that this couldn't be made right in the time.
@@ -105,12 +105,12 @@ Most of that area is one Q(U) area's 2%, which also differs by 3% between a cold
 | Bounding eight periods in a row, to keep the caches warm | Under 1%. A proof that is repeated at once is only 8% quicker |
 | Wider sections, longer strands, looser rings and looser power flows | Nothing above the noise |
 
-All of those that keep the quality came to about 1.15 times. Facets that give less to the poles would buy 0.8% of area for 0.6% of value, so the whole allowance is worth about 5% more. We left it unspent.
+With all of those, we estimate 1.15 times. Facets that give less to the poles would buy 0.8% of area for 0.6% of value, so the whole allowance is worth about 5% more. We left it unspent.
 
 **Wrong guesses:** that the last fixes had cost time, and that a period's first touch of its memory was the cost. A quarter fewer steps in the tracer is only 6% of an ordinary area.
 
-Two tests in `tracer/tests/tracer/haste.rs` hold the worst of some 10,000 mends to a fixed bound. About half of the small changes to a lane's path that we tried broke one of them. A mend from above can push a device that is far too
-large for its line, by 0.5 to 3% of the rating. The proof pulls such a witness in, so it costs area and no safety. We left plain hasty lanes as they were.
+Two tests in `tracer/tests/tracer/haste.rs` hold the worst of some 10,000 mends to a fixed bound. About half of the small changes to a lane's path that we tried broke one of them. In the one that we followed, a mend from above moved a device that was far too
+large for its line, and overloaded that by 0.6%. The proof pulls such a witness in, so it costs area and no safety. We left plain hasty lanes as they were.
 
 ## What is left
 
