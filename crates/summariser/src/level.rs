@@ -77,7 +77,9 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
         let end = if way > 0.0 { most } else { least };
         let [rest, begun, end] =
             [at_rest(index, period), begun(index, period), end].map(|it| way * store.drain(it));
-        (end.min(rest + MOST_PACE * member.power) - begun).max(0.0)
+        // One that the network usually slows may still be traded at its whole power, and must keep up with that.
+        let whole = -store.drain(-day.devices[store.device].most_draw());
+        (end.min(rest + MOST_PACE * whole) - begun).max(0.0)
     };
     let is_fresh = fleet.begun.is_empty();
     let mut are_open = vec![is_fresh; day.periods];
@@ -216,4 +218,32 @@ fn level(members: &[Member]) -> PerClass {
         }
     }
     shares
+}
+
+#[test]
+fn a_store_that_the_network_slows_makes_up_a_trade_at_its_whole_power() {
+    let mut area = grid::Area::parse(&synthetic::area(901, 30)).unwrap();
+    let mut battery = area
+        .devices
+        .iter()
+        .find(|it| it.kind == Kind::Battery)
+        .unwrap()
+        .clone();
+    (battery.energy_max, battery.efficiency) = (4.0 * battery.p_max, 1.0);
+    // They are a period's whole power off level.
+    let holding = |hours: f64| {
+        let mut own = battery.clone();
+        (own.id, own.energy) = (hours.to_string(), hours * battery.p_max);
+        own
+    };
+    area.devices = [1.75, 2.25].map(holding).into();
+    let day = area
+        .day(&grid::Conditions::new(area.forecast.start, 48))
+        .unwrap();
+    let fleet = Fleet {
+        begun: vec![vec![0.0; 2]; 24],
+        ..Fleet::new(&day, vec![0.1; 2])
+    };
+    let given: f64 = outputs(&day, &fleet)[..2].iter().map(|it| it[1]).sum();
+    assert!(given > 0.85 * day.devices[1].p_max, "{given}");
 }
