@@ -33,3 +33,33 @@ The areas' machines were also fully busy for 35 s after the second storm's last 
 ## The question for a second run
 
 The jam and the double solve were mended on replayed summaries, which is how they were missed. Do the fixes hold on the real fleet, and how does the cycle compare with 0.5.0's on the same machines?
+
+## The second run
+
+0.5.0 and then `ad34b455` ran once each on the same machines, with storms 80 s apart. No promises were checked, and no outputs replayed. 0.5.0's run was ended after five minutes, during its first calm cycle's solve.
+
+| | 0.5.0: storms | `ad34b455`: storms | 0.5.0: calm | `ad34b455`: calm |
+| --- | --- | --- | --- | --- |
+| The whole cycle | 58.7, 189.2 | 50.4, 54.4 | | 35.7, 37.1 |
+| Until the last summary was saved | 26.6, 157.0 | 28.2, 30.9 | 32.9 | 4.2, 5.4 |
+| The same, on the median machine | 16.8, 17.8 | 16.4, 19.9 | 8.8 | 2.7, 4.2 |
+| The solve after the gate | 26.2, 17.0 | 14.6, 13.7 | | 27.8, 28.4 |
+| Publishing | 4.1, 4.9 | 2.8, 4.8 | | 0.4, 0.4 |
+| From the first area's receiving the schedule to the last result | 1.8, 9.8 | 4.7, 5.2 | | 2.9, 2.4 |
+| A scheduler's peak memory, GB | 9.6, 9.9 | 18.6, 20.3 | | |
+
+The jams are gone, and so is 0.5.0's straggler in a second storm. **The target of 20 s is still missed by a factor of 2.6, and the calm cycle's 8 s by 4.5.** These machines were slower than those of [the earlier run](national-exchange.md), where 0.5.0's predecessor took 43 to 50 s.
+
+Both storms' drafts were refused, for ties that were not the frozen ones. The calm cycles show what a draft gains: publishing takes 0.4 s, and the usual area has verified before the schedule comes.
+A calm cycle's summaries waited 1.0 s at the median, and up to 4.5 s, for the registry's answer. So the registry, not the areas, set that gate.
+
+### Roofline
+
+| stage | measured | what bounds it with this design |
+| --- | --- | --- |
+| A storm's summaries | 28 to 31 s | The median machine needs 16 to 20 s for its 125 updates, and the slowest 1.6 times that. A pool that placed all areas by cost could reach the median. [Surrogates](streets.md) could take that to 10 to 12 s |
+| The solve after a storm | 14 s | The whole check of contingencies, the bound and three steps are 23 CPU-s, or 3 s on eight cores. It took 11 and 17 steps |
+| The solve in a calm cycle | 28 s | The same 3 s, if a rehearsal has ended. These gates closed 5 s after the last result, which leaves it no time. With gates 15 minutes apart it would have ended, but that was not measured |
+| Publishing and results | 3 s with a draft | Two round trips and a sync are about 0.1 s, and 3,800 reports about 0.5 s |
+
+So 20 s needs the summaries at the median machine's pace and 1.6 times as fast, with a solve at its roof. No one of those changes is enough.
