@@ -1,11 +1,11 @@
 # curve-bend-halves-range
 
-State: fixed on radial networks. Rank 3.
+State: fixed where curves are compared. Rank 3.
 
 - **Found by:** a model tester, with a generator of its own.
 - **How it showed:** With flexible plants at unity up to half power and then down to 0.95, four areas' sets left out 12 to 69% of their range of P at noon. All of it is curtailment.
 - **Cause:** A set uses [one straight stretch](../../docs/internals/curves.md#flexible-plants) of each Q(P) curve.
-- **Fix:** [The proof by comparison networks](../comparison.md) bounds a curve by lines, so a blend may cross its knees. A network with a closed loop or a P(U) curve still uses one stretch.
+- **Fix:** [The proof by comparison networks](../comparison.md) bounds a curve by lines, so a blend may cross its knees. A network that it doesn't take, such as a street grid or one with a P(U) curve, still uses one stretch.
   Before that we tried the two ways that need no new proof, by restating the plants in the files. These are ranges of P in MW at noon, in generated areas of 600 buses:
 
   | a set uses | radial | rings | weak feeders | why it fails |

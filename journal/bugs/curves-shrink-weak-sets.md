@@ -16,5 +16,7 @@ State: open. Rank 3.
   | Four, a fifth | 81% | 86, 86, 92, 15% | 56, 65, 26, 48% |
 
   Fourteen proofs gave the script's area 78%, and an eighth of the tolerance 63%. A street grid kept 5% with up to eight proofs. So the bounds themselves must change.
+  [The proof by comparison networks](../comparison-prover.md) did that for trees and [rings](../comparison-in-rings.md). SimBench's grids keep at least 0.78 of their true area, where the worst kept 0.20.
+  **What is left:** street grids and areas with P(U) keep the old bounds, and the script's area misses its mark.
 - **Cost:** None.
-- **Test:** `many_curves_behind_loops_or_on_weak_feeders_leave_much_of_a_set` in `crates/summariser/tests/summaries/responses.rs` keeps what was gained. What is left is in `tests/bugs/certify/curves-shrink-weak-sets.py`, an expected failure. It asks the 88% that the Rust test asks of rings. Its area keeps 62%, and is the worst of three seeds tried: the others keep 87 and 90%. How much the curves truly cost there was not measured.
+- **Test:** `many_curves_behind_loops_or_on_weak_feeders_leave_much_of_a_set` in `crates/summariser/tests/summaries/responses.rs` keeps what was gained. What is left is in `tests/bugs/certify/curves-shrink-weak-sets.py`, an expected failure. It asks the 88% that the Rust test asks of rings. Its area keeps 76%, up from 62%, and was the worst of three seeds tried. How much the curves truly cost there was not measured.

@@ -258,6 +258,7 @@ impl<'a> Lane<'a> {
                 return;
             }
             let triangles = self.surface.triangles();
+            let has_knees = !self.blender.triangulation.has_edges();
             let mut measure = |spots: &[Spot]| {
                 let blends: Vec<_> = spots.iter().map(|&spot| self.blender.at(spot)).collect();
                 let cases: Vec<Case> = blends.iter().map(|it| (self.figures, &it.0[..])).collect();
@@ -272,7 +273,13 @@ impl<'a> Lane<'a> {
             let exchanges = |spots: &[Spot]| spots.chunks(LANES).flat_map(&mut measure).collect();
             let found = match beam {
                 None => (self.surface).search_refitting(self.target, FINE_MISS, exchanges),
-                Some(beam) => search::quarter(triangles, self.target, beam, FINE_MISS, exchanges),
+                Some(beam) => search::quarter(
+                    triangles,
+                    self.target,
+                    (beam, has_knees),
+                    FINE_MISS,
+                    exchanges,
+                ),
             };
             if found.1 < self.best.1 {
                 self.best = found;

@@ -126,7 +126,8 @@ impl Lines {
                 );
                 known.holding(own).store(range);
             }
-            if !fixed.is_curved && scene.block.plants.is_empty() {
+            // Whatever is on the way to a curve must leave its room.
+            if !fixed.is_curved && !row.is_meshed && scene.block.plants.is_empty() {
                 continue;
             }
             let loading = fused(p, p, q * q) / (w * row.most_current.powi(2));

@@ -95,7 +95,7 @@ impl Plan {
 
 impl Prover {
     /// Those of up to [`SLICES`] slices, in the day's own order and units.
-    fn lines(
+    pub(super) fn lines(
         &mut self,
         (day, tree): (&Day, &Tree),
         period: &Period,

@@ -3,11 +3,14 @@
 use std::path::Path;
 
 use certificate::{Evidence, Method, check_by};
+use dispatcher::dispatch;
 use grid::testing::{curved_area, curved_rings};
 use grid::{Area, AreaFiles, Conditions, Day, Edition};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use summary::Summary;
 
-use crate::judge::{assert_safe, full, slice};
+use crate::judge::{assert_safe, full, on_the_edge, replay, slice};
 use crate::stored::check_both;
 
 /// A ring, with Q(U) in two streets and Q(P) in a third. The ceiling, a rating and the curves' knees all lie within reach.
@@ -111,6 +114,49 @@ fn the_verifier_confirms_what_the_prover_finds_on_random_networks() {
         }
     }
     assert!(counts.iter().all(|&it| it >= 15), "only {counts:?}");
+}
+
+/// Three plants whose curves bend, and one on Q(U), crease the triangulation.
+#[test]
+fn every_exchange_inside_a_creased_set_is_dispatched() {
+    let mut files = files(0.1, false);
+    files.settings =
+        "id = 'a'\noperator = 'op'\nnetwork = 'network.m'\ninterface_voltage_pu = [0.99, 1.01]\n"
+            .into();
+    files.network = "mpc.version = '2'; mpc.baseMVA = 1;
+         mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0.2 0.06 0 0 1 1 0 20 1 1.1 0.9];
+         mpc.gen = [1 0 0 99 -99 1 1 1 99 -99]; mpc.branch = [1 2 0.0015 0.0028 0 2.3 0 0 0 0 1 -360 360];"
+        .into();
+    files.devices = Some(
+        "id,bus,kind,p_mw,q_mvar,e_mwh,soc,profile,q_of_p,q_of_u
+a,2,solar,1.14,,,,sun,0.31:0 1.14:-0.23,
+b,2,solar,1.12,,,,sun,0.66:0 1.12:-0.42,
+c,2,solar,0.47,,,,sun,0.05:0 0.14:0.02 0.28:-0.04 0.43:-0.15,
+d,2,battery,0.12,0.05,120,0.5,,,
+e,2,battery,0.61,,600,0.5,,,0.9775:0.18 0.9875:0 1.0103:0 1.0203:-0.18
+"
+        .into(),
+    );
+    let rows = (0..24).map(|it| {
+        format!(
+            "2027-06-01T{:02}:{:02}:00Z,{}\n",
+            it / 4,
+            it % 4 * 15,
+            0.54 + 0.02 * f64::from(it)
+        )
+    });
+    files.profiles = format!("time,sun\n{}", String::from_iter(rows)).into();
+    let day = day_of(&files, 24);
+    let certified = full(&day).unwrap();
+    let (summary, evidence) = (certified.summary(), certified.evidence());
+    for seed in 0..12 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (one, other) = (on_the_edge(summary, random), on_the_edge(summary, random));
+        let middle = |(a, b): (&Vec<f64>, &Vec<f64>)| [0, 1].map(|it| a[it].midpoint(b[it]));
+        let exchanges = Vec::from_iter(one.iter().zip(&other).map(middle));
+        let outputs = dispatch(&day, summary, evidence, &exchanges, 1.0).unwrap();
+        replay(&day, summary, &exchanges, &outputs, 1.0);
+    }
 }
 
 /// Evidence stores guides, and not lines. So a change to the rule that makes those can leave stored proofs unconfirmed.

@@ -1,7 +1,7 @@
 //! What a whole proof says is true of its blends. Most witnesses break limits, so their pulls end on those.
 
 use super::super::Prover;
-use super::super::inputs::Fit;
+use super::super::inputs::{Fit, Slice};
 use super::super::plan::{Patch, Plan, pulled};
 use super::*;
 use crate::physics::Proof;
@@ -118,6 +118,22 @@ fn the_lines_that_some_guides_stand_for_never_change() {
         summary::Digest::of(text.as_bytes()).to_string(),
         "bf8fe03d82ff5cadf14f697a743fcb71794bb722f6cf52ff1495f37ea6128d2c"
     );
+}
+
+/// The verifier gets its lines from a fresh prover.
+#[test]
+fn lines_do_not_depend_on_what_a_prover_did_before() {
+    let guides = [1, 2, 3].map(|it| pulled(it, 0.0));
+    let slices = Vec::from_iter(Slice::all(1, &guides, &[]).map(|it| it.suiting(Fit::Limits)));
+    let mut used = Prover::default();
+    for case in cases(false) {
+        let [again, fresh] = [&mut used, &mut Prover::default()].map(|prover| {
+            let (network, slots) = ((&case.day, &case.tree), Vec::from_iter(0..WITNESSES));
+            prover.read(network, &case.period, &slots, &mut case.reader());
+            format!("{:?}", prover.lines(network, &case.period, &slices))
+        });
+        assert!(again == fresh, "seed {}", case.seed);
+    }
 }
 
 #[test]
