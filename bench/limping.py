@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times a storm's gate while one server limps, or while one operator is greedy.
+"""Times a storm's gate when one server dies or limps, or while one operator is greedy.
 
 The nth operator has about 1/n as many areas as the first, which is the greedy one.
 """
@@ -18,6 +18,8 @@ GREEDS = ["flood", "search", "hoard"]
 # The first sets the drill's standard for a timely gate.
 CASES = [
     ("none", ""),
+    ("kill", "leader"),
+    ("kill", "active-scheduler"),
     *((fault, server) for fault in ["thin", "starve"] for server in SERVERS),
     *((greed, "one operator") for greed in GREEDS),
     ("none", ""),
@@ -53,19 +55,20 @@ def round_of(storm: list[Event], faults: list[Event], at_gate: bool) -> list[Eve
 
 def main() -> None:
     parser = arguments(__doc__, areas=380, buses="500-3000")
-    parser.add_argument("--at-gate", action="store_true", help="strike then, and not in the storm")
+    parser.add_argument("--at-gate", action="store_true", help="begin every fault then, as kills do")
+    parser.add_argument("--mix", default="realistic", help="the kinds of area, as for generate")
     parser.add_argument("--out", type=Path, help="keep the fleet and the drill's files there")
     args = parser.parse_args()
     flexgate, failure = Flexgate(args.flexgate), None
     with tempfile.TemporaryDirectory() as scratch:
         fleet, out = (Path(args.out or scratch, name) for name in ["fleet", "out"])
-        shape = {"areas": args.areas, "seed": args.seed, "buses": args.buses}
+        shape = {"areas": args.areas, "seed": args.seed, "buses": args.buses, "mix": args.mix}
         flexgate.generate(fleet, **shape, drill="day", cycles=len(CASES))
         greedy, events = greedy_areas(fleet), []
         for (fault, target), storm in zip(CASES, storms_of(fleet), strict=True):
             targets = greedy if fault in GREEDS else [target] * bool(target)
             faults = [["0", fault, it, UNTIL_HEALED_S] for it in targets]
-            events += round_of(storm, faults, args.at_gate)
+            events += round_of(storm, faults, args.at_gate or fault == "kill")
         write_events(fleet, events)
         try:
             flexgate.drill(fleet, out)
