@@ -139,7 +139,7 @@ impl Spreader {
 
     /// Waits for the uploads that are queueing now to have their turn.
     pub async fn let_uploads_pass(&self) {
-        self.spreading.let_pass(None).await;
+        self.spreading.let_all_pass().await;
     }
 
     /// Lets the remaining copies go on if there is room. If not, repair makes them later.
@@ -153,8 +153,10 @@ impl Spreader {
     /// senders, where it takes none of the memory or the threads that small writes need.
     pub async fn turn_to_upload(&self, operator: &str, bytes: usize) -> Turn {
         let turn = self.arriving.take(operator, bytes, 1).await;
-        let is_long = self.spreading.waiting.get() > 2 * ARRIVING as i64;
-        (self.spreading.let_pass((!is_long).then_some(operator))).await;
+        (self
+            .spreading
+            .let_rivals_pass(operator, bytes, 2 * ARRIVING + 1))
+        .await;
         turn
     }
 

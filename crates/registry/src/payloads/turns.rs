@@ -11,6 +11,9 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::store::lock;
 
+/// An upload is let in ahead of another operator's that is over this many times its size.
+const OVERTAKES: u64 = 4;
+
 pub struct Turns {
     /// The most room that one operator may hold.
     most: usize,
@@ -93,15 +96,31 @@ impl Turns {
         turn
     }
 
-    /// Waits until those that are queueing now have had their turns: one operator's, or else all.
-    pub async fn let_pass(&self, operator: Option<&str>) {
-        let last = self.state().asked;
+    /// Waits until all that are queueing now have had their turns.
+    pub async fn let_all_pass(&self) {
+        self.let_pass(|_, _, _| true).await;
+    }
+
+    /// Waits for those that an upload of so many `bytes` would wait for in the queue: its operator's own, and if
+    /// `long` or more are queueing, the next of each other operator, unless that is far larger.
+    pub async fn let_rivals_pass(&self, operator: &str, bytes: usize, long: usize) {
+        let is_long = self.waiting.get() >= long as i64;
+        let is_rival = |place, theirs| is_long && place == 0 && theirs <= OVERTAKES * bytes as u64;
+        (self.let_pass(|name, place, theirs| name == operator || is_rival(place, theirs))).await;
+    }
+
+    /// `goes_first` takes each one's operator, its place in that one's queue, and its bytes.
+    async fn let_pass(&self, goes_first: impl Fn(&str, usize, u64) -> bool) {
+        let mut ahead = Vec::new();
+        for (name, own) in &self.state().operators {
+            let own = own.queue.iter().enumerate();
+            let own = own.filter(|(place, (_, it))| goes_first(name, *place, it.bytes));
+            ahead.extend(own.map(|(_, (key, _))| (name.clone(), *key)));
+        }
         let is_any_left = || {
-            let state = self.state();
-            let mut all = state.operators.iter();
-            all.any(|(name, own)| {
-                operator.is_none_or(|it| it == name) && own.queue.keys().any(|it| it.1 <= last)
-            })
+            let all = &self.state().operators;
+            (ahead.iter())
+                .any(|(name, key)| all.get(name).is_some_and(|it| it.queue.contains_key(key)))
         };
         loop {
             let moved = self.moved.notified();
@@ -238,7 +257,21 @@ mod tests {
         assert!(turns.take("a", 1, 1).now_or_never().is_none());
         assert!(turns.take("b", 1, 1).now_or_never().is_some());
         drop(all);
-        assert!(turns.let_pass(None).now_or_never().is_some());
+        assert!(turns.let_all_pass().now_or_never().is_some());
         assert!(turns.state().operators.is_empty() && turns.state().free == 9);
+    }
+
+    #[test]
+    fn one_operators_long_queue_keeps_another_out_for_one_turn_at_most() {
+        let turns = Turns::new(1, 0);
+        let held = turns.take("a", 4000, 1).now_or_never();
+        let mut queue = Vec::from_iter((0..12).map(|_| turns.take("a", 4000, 1).boxed()));
+        assert!(queue.iter_mut().all(|it| it.now_or_never().is_none()));
+        let [mut small, mut large, mut own] = [("b", 100), ("b", 4000), ("a", 4000)]
+            .map(|it| turns.let_rivals_pass(it.0, it.1, 9).boxed());
+        let have_passed = [&mut small, &mut large, &mut own].map(|it| it.now_or_never().is_some());
+        assert_eq!(have_passed, [true, false, false]);
+        drop(held);
+        assert!(large.now_or_never().is_some() && own.now_or_never().is_none());
     }
 }
