@@ -55,7 +55,7 @@ def round_of(storm: list[Event], faults: list[Event], at_gate: bool) -> list[Eve
 
 def main() -> None:
     parser = arguments(__doc__, areas=380, buses="500-3000")
-    parser.add_argument("--at-gate", action="store_true", help="begin every fault then, as kills do")
+    parser.add_argument("--at-gate", action="store_true", help="strike then, as kills always do")
     parser.add_argument("--mix", default="realistic", help="the kinds of area, as for generate")
     parser.add_argument("--out", type=Path, help="keep the fleet and the drill's files there")
     args = parser.parse_args()
