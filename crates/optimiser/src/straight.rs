@@ -19,6 +19,8 @@ const ALONE: f64 = 4.0;
 const JOINED: f64 = 1.0;
 /// So many periods' plans are solved alone to this gap, for the prices that set the worth of stored energy.
 const PRICED: (usize, f64) = (16, 2e-3);
+/// The most that congestion multiplies the first two gaps by.
+const MOST_HEIGHT: f64 = 10.0;
 
 pub fn suits(day: &Day) -> bool {
     day.model.grid.is_large() && day.is_intricate()
@@ -36,36 +38,22 @@ pub fn solve(day: &Day, haste: Hurry) -> Option<(Found, Vec<Vec<Complex>>)> {
 
 /// A period's steps on its own cost a fraction of the whole day's.
 fn first_steps<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex>>) {
-    let (exchanges, is_taught) = (day.exchanges_with(&[]), day.is_taught());
+    let is_taught = day.is_taught();
     if day.is_guarded() && !is_taught {
         scout_plans(day, 0.0, haste);
     }
-    let stride = exchanges.len().div_ceil(PRICED.0);
-    let each = day
-        .crew
-        .map(exchanges.into_iter().enumerate(), |(period, exchanges)| {
-            let centres = day.flexible.iter().map(|it| (it.site, it.set.centre()));
-            let mut bold = Bold::new(
-                &day.model,
-                &day.outlooks[period],
-                day.exchanges(period, centres),
-                0.0,
-            );
-            bold.approach(ALONE, haste);
-            let prices = period.is_multiple_of(stride).then(|| {
-                // Plans that enter a voltage's margin would show its penalty for a price.
-                let mut outlook = day.outlooks[period].clone();
-                outlook.margins = outlook.margins.with_voltages_of(&Margins::default());
-                let mut plans = Bold::new(&day.model, &outlook, exchanges, 0.0);
-                plans.approach(PRICED.1, haste);
-                plans.period.site_prices()
-            });
-            (bold.period, prices)
-        });
-    let (mut periods, prices): (Vec<_>, Vec<_>) = each.into_iter().unzip();
+    let prices = prices_on_plan(day, haste);
+    let height = height(day, &prices);
+    let mut periods = day.crew.map(0..day.outlooks.len(), |period| {
+        let centres = day.flexible.iter().map(|it| (it.site, it.set.centre()));
+        let exchanges = day.exchanges(period, centres);
+        let mut bold = Bold::new(&day.model, &day.outlooks[period], exchanges, 0.0);
+        bold.approach(height * ALONE, haste);
+        bold.period
+    });
     let mut ramps = day.slopes.can_bind.then(|| Ramps::new(day, &mut periods));
     if let Some(ramps) = &mut ramps {
-        Chain::new(&mut periods, ramps).approach(JOINED, &|| haste() < Haste::Utmost);
+        Chain::new(&mut periods, ramps).approach(height * JOINED, &|| haste() < Haste::Utmost);
     }
     (
         Warm {
@@ -74,6 +62,33 @@ fn first_steps<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex
             is_taught,
             is_exact: false,
         },
-        prices.into_iter().flatten().collect(),
+        prices,
     )
+}
+
+/// By site, in some of the periods.
+fn prices_on_plan(day: &Day, haste: Hurry) -> Vec<Vec<Complex>> {
+    let stride = day.outlooks.len().div_ceil(PRICED.0);
+    let some = day.planned_periods().step_by(stride);
+    day.crew.map(some, |(outlook, exchanges)| {
+        // Plans that enter a voltage's margin would show its penalty for a price.
+        let mut outlook = outlook.clone();
+        outlook.margins = outlook.margins.with_voltages_of(&Margins::default());
+        let mut plans = Bold::new(&day.model, &outlook, exchanges, 0.0);
+        plans.approach(PRICED.1, haste);
+        plans.period.site_prices()
+    })
+}
+
+/// The price that one site in a hundred reaches, on average, over the dearest generator's. Where that is high,
+/// the areas must come in at as much higher a barrier, or the whole day crawls for thirty steps.
+fn height(day: &Day, prices: &[Vec<Complex>]) -> f64 {
+    let high = |sites: &Vec<Complex>| {
+        let mut sizes = Vec::from_iter(sites.iter().map(Complex::l1_norm));
+        sizes.retain(|it| it.is_finite());
+        sizes.sort_by(|a, b| b.total_cmp(a));
+        sizes.get(sizes.len() / 100).copied().unwrap_or(0.0)
+    };
+    let mean = prices.iter().map(high).sum::<f64>() / prices.len() as f64;
+    (mean / day.model.dearest_mwh).clamp(1.0, MOST_HEIGHT)
 }
