@@ -14,6 +14,8 @@ const LEAST_PROGRESS: f64 = 0.05;
 const COST_RESOLUTION: f64 = 1e-9;
 /// The cost on plan is only known to this share, so savings of a few times that are none.
 const PLAN_RESOLUTION: f64 = 2e-7;
+/// Margins may hide all of the savings, and no proof could be close enough then. So they count for this share at most.
+const MOST_FORGIVEN: f64 = 0.5;
 
 pub struct Incumbent {
     pub cost_on_plan: f64,
@@ -98,6 +100,12 @@ impl Incumbent {
         self.cost_on_plan = bound
             .on_plan
             .map_or(self.cost_on_plan, |it| it.max(self.solved_on_plan));
+        // The savings that are published forgive unsolved plans their margins, so the proof must be that much closer.
+        if bound.on_plan.is_some() && self.solved_on_plan == f64::NEG_INFINITY {
+            let most = MOST_FORGIVEN * (self.cost_on_plan - other.cost);
+            let forgiven = bound.rent_of_margins - other.for_margins();
+            self.cost_on_plan -= forgiven.min(most).max(0.0);
+        }
         let was_solved = self.is_solved();
         // Only a schedule that breaks guards which came after it can cost less than the bound.
         let is_outdated = self.is_guarded && other.is_lawful() && self.best.cost < bound.trusting;
@@ -207,4 +215,19 @@ fn plans_that_cost_less_than_the_bound_under_newer_guards_give_way() {
     };
     incumbent.update(Candidate::new(Vec::new(), 102.0), bound);
     assert!(incumbent.best.cost > 101.0);
+}
+
+#[test]
+fn unsolved_plans_that_are_forgiven_their_margins_need_a_closer_bound() {
+    let is_done = |rent_of_margins: f64, gap: f64| {
+        let bound = Bound {
+            trusting: 9000.0 - gap,
+            on_plan: Some(10_000.0),
+            rent_of_margins,
+            ..Bound::NONE
+        };
+        Incumbent::new(Candidate::none()).update(Candidate::new(Vec::new(), 9000.0), bound)
+    };
+    assert!(is_done(0.0, 9.0) && !is_done(300.0, 9.0));
+    assert!(is_done(300.0, 6.0) && is_done(5000.0, 4.0));
 }
