@@ -6,4 +6,4 @@ State: open. Rank 3.
 - **How it showed:** An area is refused as too rigid, though the referee holds one exchange across the band in every period. It has no free Q, a steep Q(U) plant, and a plant whose Q(P) curve falls, rises and falls again.
 - **Cause:** Not isolated. Only that curve can make up the Q(U) plant's swing, and the search takes a curve for its chord.
 - **Fix:** None yet. Any device with free Q avoids it.
-- **Test:** None in the project.
+- **Test:** Its script in `tests/bugs` is an expected failure.
