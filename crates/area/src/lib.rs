@@ -118,9 +118,9 @@ async fn serve_as(
     let mut door = None;
     if let Some(Standby { listen, peer }) = config.standby.clone() {
         let mut link = Link::new(&config.registry.identity)?;
-        if let Some((machine, directory)) = member.and_then(Membership::place) {
+        if let Some((seat, directory)) = member.and_then(Membership::place) {
             link = link.resolving(move |it| directory.address(it));
-            around.machine = Some(machine);
+            around.seat = Some(seat);
         }
         let link = Arc::new(link);
         door = Some((link.clone(), Listener::bind(&listen).await?, listen));

@@ -34,7 +34,7 @@ impl Control {
         let stream = stream.with_context(|| format!("no `flexgate areas` runs {}", self.folder))?;
         let call = async {
             let sent = http::send(stream, request).await;
-            http::read(sent.context("run this as the areas' user, or as root")?).await
+            http::read(sent.context("`flexgate areas` has stopped, or runs as another user")?).await
         };
         (timeout(PATIENCE, call).await.ok()).context("`flexgate areas` doesn't answer")?
     }

@@ -29,7 +29,7 @@ mod view;
 
 pub use control::Control;
 pub use folders::{CONFIG, areas_in, configs_at};
-pub use machine::{Membership, Options, run};
+pub use machine::{Membership, Options, Seat, run};
 pub use orders::{Duty, Order, Orders};
 pub use overview::{AreaState, MachineState, Overview};
 pub use peers::Peers;

@@ -95,6 +95,11 @@ impl Peers {
         }
     }
 
+    /// Whether it has a pool's settings and key.
+    pub(crate) fn is_pool(&self) -> bool {
+        self.key.is_some()
+    }
+
     pub(crate) fn take_settings(&self, new: Settings) {
         (self.settings).send_if_modified(|own| std::mem::replace(own, new) != *own);
     }

@@ -69,7 +69,8 @@ class Pool(Registry):
 
     def __init__(self, machines, areas, buses="40-60", cores=None, spares=0, generate=()):
         self.fleet, self.cores, self.revisions = TOP / "fleet", cores or {}, itertools.count(1)
-        self.first = (int(time.time()) // PERIOD_S + 2) * PERIOD_S
+        # Outputs for the next period are urgent, as those of a live exchange are.
+        self.first = (int(time.time()) // PERIOD_S + 1) * PERIOD_S
         self.machines = [f"m{n}" for n in range(1, machines + spares + 1)]
         self.doors = {it: free_port() for it in self.machines}
         super().__init__(["--start", iso(self.first)])

@@ -66,7 +66,9 @@ def check():
 
     pair.stop("b", "c")
     pair.pool("a", "resume")
-    shutil.copytree(next((TOP / "a/.left").iterdir()), TOP / "a/t", ignore=lambda *_: ["standby.socket"])
+    shutil.copytree(
+        next((TOP / "a/.left").iterdir()), TOP / "a/t", ignore=lambda *_: ["standby.socket"]
+    )
     pair.expect("advice", lambda: "pool recover" in pair.pool("a", "status"))
     pair.pool("a", "recover", "t")
     holds = pair.expect("a hold", lambda: "outages@" in pair.pool("a", "status"))

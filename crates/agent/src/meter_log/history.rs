@@ -18,6 +18,10 @@ impl MeterHistory {
 }
 
 impl MeterLog {
+    pub fn count(&self) -> usize {
+        lock(&self.book).rows.len()
+    }
+
     pub fn history(&self) -> MeterHistory {
         MeterHistory(lock(&self.book).standing())
     }

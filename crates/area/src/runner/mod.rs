@@ -19,6 +19,7 @@ mod tests;
 mod upkeep;
 
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
@@ -55,9 +56,9 @@ pub struct Surroundings {
     pub has_threads: bool,
     /// The area's other copy.
     pub other: Option<Remote>,
-    /// This machine's name, in a pool of several. `other` then takes machines' names for addresses, and
+    /// This machine's place in a pool. `other` then takes machines' names for addresses, and
     /// has the one to begin with, or an empty one.
-    pub machine: Option<String>,
+    pub seat: Option<pool::Seat>,
     /// Differs for each machine, and each time that it boots.
     pub boot: String,
     /// A folder in the machine's memory, which outlasts the process.
@@ -75,7 +76,7 @@ impl Surroundings {
             disk: Arc::new(RealDisk::open(&config.state)?),
             has_threads: true,
             other: None,
-            machine: None,
+            seat: None,
             boot: this_boot(),
             memory: Some("/dev/shm".into()),
         })
@@ -104,6 +105,8 @@ pub struct StationRunner {
     pub(crate) running_changed: watch::Sender<()>,
     /// Changes when any output file may have.
     written: watch::Sender<()>,
+    /// Whether the last note that it heard was a pool's.
+    has_homes: AtomicBool,
     /// The incarnation of its last claim.
     claimed: watch::Sender<Option<u64>>,
 

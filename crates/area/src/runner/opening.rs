@@ -119,7 +119,7 @@ impl StationRunner {
         );
         let start = found.start;
         lock(&solver.quota_budget).resume(start.record.quota);
-        let place = (around.machine.clone()).map(|it| Place::open(it, &*around.disk));
+        let place = (around.seat.clone()).map(|it| Place::open(it, &*around.disk));
         let pair = |other| Pair::new(other, place, &start.record).into();
         let pair = around.other.clone().map(pair);
         let state = State::new(config, start, (around.clocks)());
@@ -130,6 +130,7 @@ impl StationRunner {
             instructed: watch::Sender::default(),
             running_changed: watch::Sender::default(),
             written: watch::Sender::default(),
+            has_homes: false.into(),
             claimed: watch::Sender::default(),
             state: Mutex::new((state, events)),
             post: EventSender(sender, Arc::default()),

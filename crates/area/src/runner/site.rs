@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
@@ -253,6 +254,7 @@ impl Site for StationRunner {
 
     fn hear_inputs(&self, noted: &[u8]) {
         let note = Note::decode(noted);
+        self.has_homes.store(note.homes.is_some(), Relaxed);
         self.pool_place().inspect(|it| it.hear(note.homes.clone()));
         self.post.send(Event::Noted(note));
     }

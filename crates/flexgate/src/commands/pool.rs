@@ -14,6 +14,7 @@ use super::area::block_on;
 use super::one_line;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+const STARTING: Duration = Duration::from_secs(10);
 /// How many areas a message names.
 const NAMED: usize = 10;
 
@@ -383,7 +384,12 @@ impl Pool {
             if let Some((machine, _)) = view.running(area) {
                 bail!("{area} runs on {machine}");
             }
-            self.control.recover(area).await.context(area.clone())?;
+            // Its folder may have been put here a moment ago.
+            let deadline = Instant::now() + STARTING;
+            while let Err(error) = self.control.recover(area).await {
+                ensure!(Instant::now() < deadline, error.context(area.clone()));
+                sleep(LOOK_EVERY).await;
+            }
         }
         let left = |view: &View| {
             let down = areas.iter().filter(|it| view.running(it).is_none());

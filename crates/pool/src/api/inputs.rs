@@ -79,35 +79,62 @@ pub async fn deliver_one(
     })
 }
 
+/// One area's entries, or why none of them can be taken.
+#[derive(Default)]
+struct Lot {
+    files: Files,
+    flaw: Option<String>,
+}
+
+/// What tools leave beside files, and what a folder's feed would add. The folder ignores these too.
+fn is_litter(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or(path);
+    path.split('/')
+        .any(|it| it.starts_with('.') && it != ".." || it == "__MACOSX")
+        || ["~", ".part", documents::MARKER, documents::ACK]
+            .iter()
+            .any(|it| name.ends_with(it))
+        || ["Thumbs.db", "desktop.ini"].contains(&name)
+}
+
+fn plain(path: &std::path::Path) -> String {
+    let parts = path.components().filter(|it| *it != Component::CurDir);
+    Vec::from_iter(parts.map(|it| it.as_os_str().to_string_lossy())).join("/")
+}
+
 /// By area. An entry that is in no area's folder goes under an empty name.
-fn unpack(tar: &Bytes) -> Result<BTreeMap<String, Files>> {
-    let (mut archive, mut all) = (tar::Archive::new(&tar[..]), BTreeMap::<_, Files>::new());
+fn unpack(tar: &Bytes) -> Result<BTreeMap<String, Lot>> {
+    let (mut archive, mut all) = (tar::Archive::new(&tar[..]), BTreeMap::<String, Lot>::new());
     for entry in archive.entries()? {
         let mut entry = entry?;
-        let kind = entry.header().entry_type();
-        if kind.is_dir() || kind.is_pax_global_extensions() {
+        let (kind, path) = (entry.header().entry_type(), plain(&entry.path()?));
+        if kind.is_dir() || kind.is_pax_global_extensions() || is_litter(&path) {
             continue;
         }
-        let path = entry.path()?.into_owned();
-        let parts = path.components().filter(|it| *it != Component::CurDir);
-        let path = Vec::from_iter(parts.map(|it| it.as_os_str().to_string_lossy())).join("/");
         let (area, name) = path.split_once('/').unwrap_or(("", &path));
         let mut bytes = Vec::new();
         entry.read_to_end(&mut bytes)?;
         ensure!(bytes.len() as u64 == entry.size(), "it ends within {path}");
-        let mut bytes = Bytes::from(bytes);
-        // `tar` packs a file with several names once. Any other link is refused as an empty file is.
-        if let (true, Some(first)) = (kind.is_hard_link(), entry.link_name()?) {
-            let first = first.strip_prefix(".").unwrap_or(&first).to_string_lossy();
-            let found = first
-                .split_once('/')
-                .and_then(|(area, name)| all.get(area)?.iter().find(|it| it.0 == name));
-            bytes = found.map(|it| it.1.clone()).unwrap_or_default();
+        // `tar` packs a file with several names once.
+        let bytes = match entry.link_name()?.map(|it| plain(&it)) {
+            Some(first) => (first.split_once('/').filter(|_| kind.is_hard_link()))
+                .and_then(|(area, name)| all.get(area)?.files.iter().find(|it| it.0 == name))
+                .map(|it| it.1.clone()),
+            None => Some(bytes.into()),
+        };
+        let lot = all.entry(area.into()).or_default();
+        if area.is_empty() {
+            lot.flaw = Some("its path must be AREA/NAME".into());
+        } else if bytes.is_none() {
+            lot.flaw = Some(format!("{name}: it is a link, so pack it with tar -h"));
         }
-        all.entry(area.to_owned())
-            .or_default()
-            .push((name.into(), bytes));
+        let file = (name.into(), bytes.unwrap_or_default());
+        if !lot.files.contains(&file) {
+            lot.files.push(file);
+        }
     }
+    let is_blank = archive.into_inner().iter().all(|it| *it == 0);
+    ensure!(is_blank, "it is damaged, or goes on after its end");
     ensure!(tar.ends_with(&END), "it is cut short");
     ensure!(!all.is_empty(), "it has no files");
     Ok(all)
@@ -128,11 +155,11 @@ pub async fn deliver_all(State(machine): Shared, body: Body) -> Response {
     };
     let answers = http::lines(|lines| async move {
         let (machine, lines) = (&machine, &lines);
-        let answer = |(area, files): (String, Files)| async move {
+        let answer = |(area, Lot { files, flaw }): (String, Lot)| async move {
             let names = Vec::from_iter(files.iter().map(|it| it.0.clone()));
-            let answers = match area.is_empty() {
-                true => vec![Answer::Invalid("its path must be AREA/NAME".into()); names.len()],
-                false => deliver(machine, &area, files).await,
+            let answers = match flaw {
+                Some(flaw) => vec![Answer::Invalid(flaw); names.len()],
+                None => deliver(machine, &area, files).await,
             };
             for (name, it) in names.iter().zip(answers) {
                 let line =
@@ -155,6 +182,9 @@ fn a_tar_file_is_split_by_area_and_one_that_is_cut_anywhere_delivers_nothing() {
         "b/grid/network@2.m",
         "a/charge@1.csv",
         "stray",
+        "a/._meter@1.csv",
+        "a/meter@1.csv.ready",
+        "a/meter@1.csv",
     ] {
         let mut header = tar::Header::new_gnu();
         header.set_size(600);
@@ -168,8 +198,8 @@ fn a_tar_file_is_split_by_area_and_one_that_is_cut_anywhere_delivers_nothing() {
         .unwrap();
     let tar = Bytes::from(tar.into_inner().unwrap());
     let all = unpack(&tar).unwrap();
-    let names = all.iter().flat_map(|(area, files)| {
-        files
+    let names = all.iter().flat_map(|(area, lot)| {
+        lot.files
             .iter()
             .map(move |it| format!("{area} {} {}", it.0, it.1.len()))
     });
@@ -181,6 +211,7 @@ fn a_tar_file_is_split_by_area_and_one_that_is_cut_anywhere_delivers_nothing() {
         "c meter@1.csv 600",
     ];
     assert_eq!(Vec::from_iter(names), expected);
+    assert!(unpack(&[&tar[..], &tar].concat().into()).is_err());
     for end in (0..tar.len() - END.len()).step_by(128) {
         assert!(unpack(&tar.slice(..end)).is_err(), "{end}");
     }

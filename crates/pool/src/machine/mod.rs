@@ -56,8 +56,15 @@ pub struct Options {
 pub struct Membership {
     /// Where to answer its machine.
     pub socket: String,
-    /// In a pool of several, its machine's name and folder.
-    place: Option<(String, PathBuf)>,
+    /// If its machine has a pool's settings: with that machine's folder.
+    place: Option<(Seat, PathBuf)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Seat {
+    pub machine: String,
+    /// Whether the pool has no other, so that one copy must do.
+    pub is_alone: bool,
 }
 
 impl Membership {
@@ -74,9 +81,9 @@ impl Membership {
         self.place = None;
     }
 
-    pub fn place(&self) -> Option<(String, Directory)> {
-        let (machine, folder) = self.place.as_ref()?;
-        Some((machine.clone(), Directory::of(folder)))
+    pub fn place(&self) -> Option<(Seat, Directory)> {
+        let (seat, folder) = self.place.as_ref()?;
+        Some((seat.clone(), Directory::of(folder)))
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Machine, Membership};
+use super::{Machine, Membership, Seat};
 use crate::folders::{CONFIG, areas_but, read_config};
 use crate::parcel::{self, LEFT, RETIRED};
 use crate::peers::Lane;
@@ -168,14 +168,19 @@ impl Machine {
 
     async fn run_once(&self, program: &Path, area: &str) -> Result<End> {
         let first = self.grouping();
+        let seat = self.peers.is_pool().then(|| Seat {
+            machine: self.name.clone(),
+            is_alone: first.is_none(),
+        });
+        let peer = seat.as_ref().map(|_| first.clone().unwrap_or_default());
         let member = Membership {
             socket: self.socket(area),
-            place: (first.is_some()).then(|| (self.name.clone(), self.folder.clone())),
+            place: seat.map(|it| (it, self.folder.clone())),
         };
         let mut command = Command::new(program);
         command.args(self.options.log_json.then_some("--log-json"));
         command.args(["area", "--config", &format!("./{area}/{CONFIG}")]);
-        let peer = first.iter().chain(&self.options.peer);
+        let peer = peer.iter().chain(&self.options.peer);
         command.args(peer.map(|it| format!("--peer={it}")));
         command.env(Membership::VARIABLE, serde_json::to_string(&member)?);
         let mut child = spawn(command)?;

@@ -20,7 +20,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Of each kind of step, so that handovers that wait for a gate hold up no new standby. After a
 /// handover, any successor may need a core for a new summary.
 const AT_ONCE: usize = 8;
-const MOST_FAILURES: usize = 3;
+/// So many tries outlast a restart of the machine that it is to go to.
+const MOST_FAILURES: usize = 5;
 const RETRY: Duration = Duration::from_secs(2);
 /// After a step has worked, the reports need this long to show it.
 const SETTLING: Duration = Duration::from_millis(500);
@@ -73,10 +74,11 @@ impl Case<'_> {
             } else {
                 Some(active)
             };
+            let is_drained = |it: &str| orders.of_machine(it) != Duty::Work;
             return Some(match next {
                 // An order that can't be carried out must not keep the area from a new standby.
                 _ if self.failures >= MOST_FAILURES || self.is_overdue => Step::EndMove,
-                Some(next) if next == own || !view.is_at_work(next) || !view.is_at_work(active) => {
+                Some(next) if next == own || is_drained(next) || is_drained(active) => {
                     Step::EndMove
                 }
                 Some(next) if standby != Some(next) || self.lacks_folder(next) => {
@@ -208,6 +210,7 @@ impl Machine {
             let is_alike =
                 |it: &&Step| std::mem::discriminant(*it) == std::mem::discriminant(&step);
             if step == Step::EndMove {
+                tracing::info!(area, "its move has ended");
                 self.change_orders(|it| it.end_move(&area));
                 memories.get_mut(&area).expect("it is idle").failures = 0;
             } else if memories

@@ -153,9 +153,12 @@ impl Host {
             has_threads: false,
             memory: Some(self.config.state.clone()),
             boot: format!("{} {}", self.name, self.machine().boots),
-            machine: (self.config.standby.as_ref())
+            seat: (self.config.standby.as_ref())
                 .filter(|it| it.peer.is_empty())
-                .map(|_| self.name.into()),
+                .map(|_| pool::Seat {
+                    machine: self.name.into(),
+                    is_alone: false,
+                }),
             other: (self.config.standby.as_ref()).map(|it| self.remote(&it.peer)),
         };
         let opened = Kept::open(self.folder()).await;

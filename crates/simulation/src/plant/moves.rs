@@ -115,6 +115,7 @@ impl Moves {
         let world = &mut self.run.world;
         // One breach shows at every look from then on.
         if world.failures.is_empty() {
+            tracing::error!(failure);
             world
                 .failures
                 .push(format!("{failure}, at {:?}", world.now()));
@@ -136,6 +137,9 @@ impl Moves {
                 }
             }
             self.check_documents();
+            // That took a moment, and time may next skip by minutes with the plant on what it last saw.
+            self.run.watch(Duration::ZERO);
+            self.run.choose_copy();
         }
     }
 
@@ -262,8 +266,6 @@ impl Moves {
 
     /// Promise 10, and that no move loses a document that got only 202.
     fn check_documents(&mut self) {
-        let disks = Vec::from_iter(self.run.hosts.iter().map(|it| it.synced()));
-        let has = |copy: usize, it: &Name| disks[copy].highest(&it.file) >= Some(it.revision);
         let admin = self.run.world.admin();
         let view = self
             .run
@@ -277,6 +279,9 @@ impl Moves {
                     .is_some_and(|it| it.incarnation == incarnation)
         };
         let active = MACHINES.into_iter().find(is_active);
+        // After the call, since more may have been answered meanwhile.
+        let disks = Vec::from_iter(self.run.hosts.iter().map(|it| it.synced()));
+        let has = |copy: usize, it: &Name| disks[copy].highest(&it.file) >= Some(it.revision);
         let (mut failure, mut undone) = (None, None);
         for Answered { name, code, losses } in self.answered.borrow().iter() {
             let (lost, disks) = (
@@ -288,7 +293,10 @@ impl Moves {
                 .find(|it| it.0 == *code)
                 .map_or(0, |it| it.1);
             if disks + lost < owed {
-                failure = Some(format!("{name} got {code}, and is on {disks} disks"));
+                failure = Some(format!(
+                    "{name} got {code}, and is on {disks} disks: {:?}",
+                    Vec::from_iter(MACHINES.map(|it| has(it, name)))
+                ));
             }
             let Some(copy) = active.filter(|it| *code == 200 && !has(*it, name)) else {
                 continue;

@@ -2,17 +2,18 @@
 //! unless it holds readings or switches, the registry has then noted it. Otherwise it gets 202.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use documents::{Answer, Id, Kept, Numbering};
+use documents::{Answer, Holdings, Id, Kept, Numbering};
 use planted::Bug;
 use station::inputs::{METER, is_noted};
 use station::state::{Homes, Note, State, TICK};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::Pair;
-use super::messages::{Request, Role};
+use super::messages::{Request, Role, Stock};
+use super::{Pair, Place};
 use crate::runner::{StationRunner, lock};
 
 /// How long the active copy waits for the other and for the registry.
@@ -61,6 +62,9 @@ impl StationRunner {
                 own.homes = moves.borrow_and_update().proposed.clone();
             }
             if let Some(own) = own.filter(|it| is_wished || *it != noted) {
+                if let Some(pair) = self.pair.as_ref().filter(|_| own.cited() != noted.cited()) {
+                    pair.await_sharing(&self.kept.holdings()).await;
+                }
                 *lock(&note_requests.sent) = (wished, own.homes.clone());
                 return own.encode();
             }
@@ -101,6 +105,10 @@ impl StationRunner {
         let role = self.pair.as_ref().map(|it| (it, *it.role.borrow()));
         let outcome = match role {
             Some((pair, Role::Waiting { .. })) => return self.relay(pair, id).await,
+            // Its disk is from before the pool, and nothing would pass the document on.
+            None if self.has_homes.load(Relaxed) && self.status.borrow().waiting.is_some() => {
+                Err("a pool runs this area, and this machine has no pool.toml".into())
+            }
             Some((_, Role::Unknown)) => Err("this copy has yet to reach the registry".into()),
             _ => self.secure(id).await,
         };
@@ -169,10 +177,23 @@ impl StationRunner {
 }
 
 impl Pair {
+    /// A successor holds while it lacks a noted document. A pool hands areas over at any time, so it
+    /// lets a standby that keeps up have each document first.
+    async fn await_sharing(&self, own: &Holdings) {
+        if self.place.is_some() && self.is_in_step() {
+            let mut heard = self.heard.subscribe();
+            let has_all = |it: &Stock| own.documents().all(|own| it.has_had(&own.id));
+            _ = timeout(TICK, heard.wait_for(|it| it.iter().all(has_all))).await;
+        }
+    }
+
     /// It asks afresh, since the other copy may have lost its disk since it last spoke.
     async fn await_copy(&self, kept: &Kept, id: &Id) {
         let mut heard = self.heard.subscribe();
         loop {
+            if self.place.iter().any(Place::needs_no_standby) {
+                return;
+            }
             let own = kept.holdings();
             // One that has been replaced is as safe as those that replaced it.
             let ids = match own.is_retired(id) && id.name.file != METER {

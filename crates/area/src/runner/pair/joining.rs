@@ -56,6 +56,10 @@ impl StationRunner {
         let (pair, place) = self.pooled()?;
         ensure!(machine != place.machine, "{machine} runs the area");
         let _turn = (place.turn.try_lock().ok()).context("its standby is being changed")?;
+        ensure!(
+            !place.is_alone,
+            "the pool had no other machine when it started"
+        );
         let mut roles = pair.role.subscribe();
         let is_active = matches!(*roles.borrow(), Role::Active { .. });
         ensure!(is_active, "this copy is not active");

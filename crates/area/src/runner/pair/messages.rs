@@ -112,6 +112,8 @@ pub struct Receipt {
     pub is_in_touch: bool,
     /// As [`station::state::State::own_switches`].
     pub switches: Vec<Switch>,
+    /// How many its meter's log has.
+    pub readings: usize,
 }
 
 /// What one copy tells the other of its documents.

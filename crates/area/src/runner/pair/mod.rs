@@ -75,6 +75,7 @@ pub struct Pair {
     /// Change when there may be more to ship.
     pub proofs: watch::Sender<()>,
     pub archive: watch::Sender<()>,
+    lacks_readings: Notify,
     /// A proof has come from the other copy's archive.
     collected: tokio::sync::Notify,
     /// Held while the archive is sent, when no name may pass to another proof.
@@ -117,6 +118,7 @@ impl Pair {
             outbox: watch::Sender::new((record.clone(), None)),
             proofs: watch::Sender::default(),
             archive: watch::Sender::default(),
+            lacks_readings: Notify::new(),
             collected: Default::default(),
             names: Default::default(),
             lags: Mutex::default(),

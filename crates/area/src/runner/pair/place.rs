@@ -9,6 +9,7 @@ use std::sync::Arc;
 use disk::{Disk, Format, offload};
 use jiff::Timestamp;
 use planted::Bug;
+use pool::Seat;
 use station::state::{Homes, TICK};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -43,6 +44,7 @@ impl Whereabouts {
 
 pub struct Place {
     pub machine: String,
+    pub is_alone: bool,
     pub whereabouts: watch::Sender<Whereabouts>,
     /// Held while the standby is changed.
     pub turn: tokio::sync::Mutex<()>,
@@ -50,13 +52,14 @@ pub struct Place {
 
 impl Place {
     /// It blocks.
-    pub fn open(machine: String, disk: &dyn Disk) -> Self {
+    pub fn open(Seat { machine, is_alone }: Seat, disk: &dyn Disk) -> Self {
         let whereabouts = Whereabouts {
             homes: FORMAT.load(disk, FILE).ok().flatten(),
             ..Whereabouts::default()
         };
         Self {
             machine,
+            is_alone,
             whereabouts: watch::Sender::new(whereabouts),
             turn: Default::default(),
         }
@@ -108,11 +111,20 @@ impl Place {
     }
 
     pub fn take_over(&self, first: Option<&str>, now: Timestamp) {
-        let standby = self.partner(first).filter(|_| self.is_named());
+        // A machine that has been taken out of the pool must not come back and claim the area.
+        let standby = self
+            .partner(first)
+            .filter(|_| self.is_named() && !self.is_alone);
         self.change(|own| {
             let homes = Homes::after(own.homes.as_ref(), now, &self.machine, standby.as_deref());
             (own.proposed, own.is_recovering) = (Some(homes), false);
         });
+    }
+
+    /// Whether the registry names this machine alone, in a pool that has no other.
+    pub fn needs_no_standby(&self) -> bool {
+        let own = self.whereabouts.borrow();
+        self.is_alone && own.proposed.is_some() && own.is_settled()
     }
 
     pub fn stand_by(&self) {

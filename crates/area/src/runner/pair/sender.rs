@@ -172,6 +172,11 @@ impl StationRunner {
                 }
                 continue;
             };
+            if pair.place.iter().any(|it| it.is_alone) {
+                self.warn(STANDBY, None);
+                _ = roles.changed().await;
+                continue;
+            }
             let watch = async {
                 loop {
                     *lock(&pair.updated_at) = Some(self.now().steady);
@@ -189,6 +194,7 @@ impl StationRunner {
                 never = self.ship_record(pair, incarnation) => return never,
                 never = self.ship_files(pair, FileBatch::Proofs) => return never,
                 never = self.ship_files(pair, FileBatch::Archive) => return never,
+                never = self.ship_readings(pair) => return never,
                 never = watch => return never,
                 never = self.give_way_if_unfit(pair, token) => return never,
             }
@@ -210,7 +216,10 @@ impl StationRunner {
                 }
                 pair.update((incarnation, count), is_whole).await
             };
-            let Some(Receipt { switches, .. }) = pair.attempt(RECORD, update).await else {
+            let Some(Receipt {
+                switches, readings, ..
+            }) = pair.attempt(RECORD, update).await
+            else {
                 is_whole = true;
                 continue;
             };
@@ -218,6 +227,9 @@ impl StationRunner {
                 self.post.send(Event::OthersSwitches(switches));
             }
             if std::mem::take(&mut is_whole) {
+                if pair.place.is_some() && readings < self.meter_log.count() {
+                    pair.lacks_readings.notify_one();
+                }
                 pair.proofs.send_replace(());
                 pair.archive.send_replace(());
             }
@@ -227,6 +239,15 @@ impl StationRunner {
                 _ = holdings.changed() => {}
                 () = sleep(UPDATE_EVERY) => {}
             }
+        }
+    }
+
+    /// For a standby that has come back on an old or empty disk.
+    async fn ship_readings(&self, pair: &Pair) -> Infallible {
+        loop {
+            pair.lacks_readings.notified().await;
+            let send = || pair.call::<()>(Request::Readings(self.meter_log.history()));
+            while pair.attempt("meter readings", send()).await.is_none() {}
         }
     }
 

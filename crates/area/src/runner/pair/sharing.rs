@@ -30,6 +30,10 @@ impl Stock {
         self.inventory.held.get(id) == Some(&true) || self.spent.contains(&(id.clone(), true))
     }
 
+    pub fn has_had(&self, id: &Id) -> bool {
+        self.inventory.holds(id) || self.spent.iter().any(|it| it.0 == *id)
+    }
+
     /// Whether its copy lacks a document of these, or the verdict on one.
     fn lacks_some_of(&self, own: &Holdings) -> bool {
         own.documents().any(|Document { id, .. }| {
@@ -87,7 +91,9 @@ impl Pair {
 impl StationRunner {
     /// Whether the other copy has no need of this one's bytes.
     pub(in crate::runner) fn is_passed_on(&self, id: &Id) -> bool {
-        (self.pair.iter()).all(|it| it.heard.borrow().iter().any(|it| it.has_accepted(id)))
+        let is_alone = self.pool_place().is_some_and(|it| it.is_alone);
+        is_alone
+            || (self.pair.iter()).all(|it| it.heard.borrow().iter().any(|it| it.has_accepted(id)))
     }
 
     /// The active copy shares before each update, and any other whenever it has something to give.
