@@ -26,7 +26,7 @@ pub type Outline = Vec<(Basis, bool)>;
 pub type Listener = Arc<dyn Fn(&Outline, Vec<Vec<Vec<f64>>>) + Send + Sync>;
 
 /// The setpoints of the solve under way, if it has got so far.
-pub type Latest = watch::Sender<Option<Arc<(Arc<Frozen>, Vec<Part>)>>>;
+pub type Latest = watch::Sender<Option<Arc<(Outline, Vec<Vec<Vec<f64>>>)>>>;
 
 pub fn parts(frozen: &Frozen, outline: &Outline, setpoints: Vec<Vec<Vec<f64>>>) -> Vec<Part> {
     let mut setpoints = setpoints.into_iter();
@@ -47,25 +47,32 @@ pub fn parts(frozen: &Frozen, outline: &Outline, setpoints: Vec<Vec<Vec<f64>>>) 
 }
 
 /// Runs from a gate to its schedule. Areas take the first that comes, since its scheduler will probably win.
-pub async fn keep_offering(client: &Client, latest: &Latest, offered: &Counter) -> Infallible {
+pub async fn keep_offering(
+    client: &Client,
+    cycle: u64,
+    latest: &Latest,
+    offered: &Counter,
+) -> Infallible {
     let (mut changes, mut count) = (latest.subscribe(), 0);
     while count < MOST_OFFERED {
         _ = changes.changed().await;
-        sleep(LEAST_GAIN).await;
+        // A solve that began ahead of the gate knows no ties, and no count of refreezes.
+        let ((), frozen) = tokio::join!(sleep(LEAST_GAIN), client.frozen(cycle));
         let draft = changes.borrow_and_update().clone();
-        let Some(draft) = draft else {
+        let (Some(draft), Ok(frozen)) = (draft, frozen) else {
             continue;
         };
         count += 1;
+        let parts = parts(&frozen, &draft.0, draft.1.clone());
         let mut newer = changes.clone();
         // The end of its solve leaves it going, since publishing needs the same shares.
         let outdated = async { while newer.changed().await.is_ok() && newer.borrow().is_none() {} };
         tokio::select! {
             biased;
-            outcome = client.offer_draft(&draft.0, &draft.1) => match outcome {
+            outcome = client.offer_draft(&frozen, &parts) => match outcome {
                 Ok(()) => {
                     offered.inc();
-                    tracing::info!(cycle = draft.0.cycle.number, "a draft is stored");
+                    tracing::info!(cycle, "a draft is stored");
                 }
                 Err(error) => tracing::info!(%error, "a draft was not taken"),
             },

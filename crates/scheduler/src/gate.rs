@@ -249,7 +249,7 @@ impl Gate {
         let (latest, offered) = (&self.solver.drafts, &self.metrics.drafts);
         tokio::select! {
             biased;
-            never = keep_offering(&self.client, latest, offered) => match never {},
+            never = keep_offering(&self.client, overview.cycle.number, latest, offered) => match never {},
             () = self.keep_publishing(overview, window) => {}
         }
     }

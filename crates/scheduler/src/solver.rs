@@ -156,10 +156,7 @@ impl Solver {
             result,
         };
         let (taken, has_deadline) = (self.taken.clone(), self.has_deadline);
-        let (listener, drafts) = (
-            self.listener(frozen.clone(), is_latest.clone()),
-            self.drafts.clone(),
-        );
+        let (listener, drafts) = (self.listener(is_latest.clone()), self.drafts.clone());
         tokio::spawn(async move {
             let digests = frozen.areas.values().filter_map(|it| digest(it.basis));
             let digests = Vec::from_iter(digests);
@@ -233,12 +230,11 @@ impl Solver {
         job
     }
 
-    fn listener(&self, frozen: Arc<Frozen>, is_latest: Weak<()>) -> drafts::Listener {
+    fn listener(&self, is_latest: Weak<()>) -> drafts::Listener {
         let latest = self.drafts.clone();
         Arc::new(move |outline, setpoints| {
             if is_latest.strong_count() > 0 {
-                let parts = drafts::parts(&frozen, outline, setpoints);
-                latest.send_replace(Some(Arc::new((frozen.clone(), parts))));
+                latest.send_replace(Some(Arc::new((outline.clone(), setpoints))));
             }
         })
     }

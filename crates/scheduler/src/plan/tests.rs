@@ -528,3 +528,55 @@ fn the_last_draft_has_the_schedules_very_parts() {
     let versions = made.parts.iter().map(|it| it.basis.version());
     assert!(versions.eq([None, Some(1), None, None]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_draft_has_the_ties_and_the_refreezes_of_the_gate() {
+    use bytes::Bytes;
+    use futures::future::BoxFuture;
+    use protocol::calls::{Call, Done, Message, ReadFrozen, StorePiece};
+    use tokio::sync::mpsc;
+
+    struct Registry(Frozen, mpsc::UnboundedSender<StorePiece>);
+    impl protocol::Transport for Registry {
+        fn call(
+            &self,
+            _: &str,
+            method: &str,
+            body: Bytes,
+        ) -> BoxFuture<'_, Result<Bytes, protocol::Error>> {
+            let reply = match method {
+                ReadFrozen::METHOD => self.0.clone().encode(),
+                StorePiece::METHOD => {
+                    _ = self.1.send(StorePiece::decode(body).unwrap());
+                    Done {}.encode()
+                }
+                _ => protocol::Health::default().encode(),
+            };
+            Box::pin(async { Ok(reply) })
+        }
+    }
+
+    let ((_, mut frozen, _), (sender, mut stored)) = (congested_by(0.5), mpsc::unbounded_channel());
+    frozen.refreezes = 2;
+    let area = frozen.areas.get_mut("a").unwrap();
+    area.ties.insert("t".into(), "a".into());
+    let (area, cycle) = (area.clone(), frozen.cycle.number);
+    let client = protocol::Client::new(
+        Arc::new(Registry(frozen, sender)),
+        vec!["1".into()],
+        None,
+        1,
+    );
+    let (latest, offered) = (crate::drafts::Latest::default(), Default::default());
+    let solve = async {
+        latest.send_replace(Some(Arc::new((vec![(area.basis, false)], Vec::new()))));
+        stored.recv().await.unwrap()
+    };
+    let piece = tokio::select! {
+        biased;
+        never = crate::drafts::keep_offering(&client, cycle, &latest, &offered) => match never {},
+        piece = solve => piece,
+    };
+    let share = summary::Share::decode(&piece.payload).unwrap();
+    assert_eq!((piece.refreezes, &share.parts()[0].ties), (2, &area.ties));
+}
