@@ -21,6 +21,10 @@ Fixed shares would waste most of a replica while one operator has the whole flee
 (Choudhury and Hahne): a party may hold a multiple of what is still free. With a multiple of 2, k greedy operators leave 1/(1 + 2k) free.
 The same rule, with a multiple of 1, stands between an operator's identities.
 
+**Wrong guess:** that the rule was fair by itself. A switch's queues drain, and unread replies don't. Each operator in turn kept two thirds of what was left, and [eight shut everyone out](bugs/stalled-readers-shut-others-out.md).
+A reserve for small reads would have helped only those, and a time limit on replies would cut off a lawful slow link at an idle replica. So memory is recalled only when another caller needs it, from the operator that holds most.
+HTTP/2 holds a reply whole, so the replica hangs up. Sending it in slices would spare the connection's other calls, but those are stuck behind it anyway.
+
 An upload's size is read from gRPC's five-byte prefix. Taking the largest size at admission would have allowed only 60 uploads at once for an operator, however small.
 A reply's size isn't known until it is made, so a read takes an estimate first, and settles afterwards.
 
@@ -56,11 +60,15 @@ We first thought that the cut was enough. With every replica behind one link of 
 The solve hadn't even begun: the gate's small calls queued behind summaries on the same connection. So summaries now have a client of their own, and the same case
 published after 10.2 s in two runs of two, with all 80 areas on fallback. That client pings every 2 s, or it would miss a change of members between two cycles.
 
+## Growth
+
+A replica had grown from 35 to 61 MB in 384 cycles, since each thread's heap kept what was freed in it, and threads for the disk come and go. It now has one heap for each worker.
+Each connection also held a read buffer of 64 kB, which it now has only during a transfer. [The figures](../docs/figures/registry.md#memory) have the soak.
+
 ## What is still open
 
+[Turns for uploads, and limping servers](fair-turns.md) came later.
+
 - The budget doesn't cover HTTP/2's receive windows, small calls, or what a read needs beyond its estimate while it runs. A scheduler has only its limit of 512 MiB of unread replies.
-- Operators take no turns for uploads. They only share the memory.
-- Writes aren't hedged, so an area or a schedule on a thin link waits for it. A limping replica still passes `/health`. A hedge moves only the client that sent it, so a scheduler may still publish through the thin replica.
-- The simulation has one thread, so it runs reads in place, and it takes no room for uploads. Neither it nor the drill has floods or thin links among its faults, and there has been no soak.
-- The undisturbed cycle hasn't been timed against the earlier program on an idle machine.
-- A scheduler's 24 fetches advance together. So on a link that is too thin, few or none are whole at the cut, and most areas fall back where some needn't.
+- An operator's small summary overtakes its large ones only once it has been let in, and that waits for those already queued.
+- The simulation has one thread, so it runs reads in place, and it takes no room for uploads.
