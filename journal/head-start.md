@@ -87,6 +87,67 @@ Only margins that are priced at half of their penalty or more are forgiven now. 
 | Pulling a new set towards its stand-in's exchanges, in the prototype | 49 steps, 97% proven |
 | Letting late areas only answer the prices, with no step, in the prototype | 97.6% to 99.6% proven, and a failed proof costs more than the steps |
 
+## The national drill, and what it changed
+
+The first drill of 3,800 real areas on many machines published 39, 56, 92 and 76 s after its gates, where 0.5.0 took 14 to 17. The replays above had missed three things.
+
+- Its savings are 17,000 of a cost of 103 million, so the gap must fall by a factor of two million. At 30 times the wanted gap the grid has kW of slack, and any change jams it.
+- Its margins are large, so [guards were lost](bugs/guard-within-margin-dropped.md) from cycle to cycle.
+- A storm lasts 15 to 27 s, and a calm cycle 5, so no rehearsal of two solves could end.
+
+The figures below are from a replay of that fleet's grid, buses and prices. Each area has the summaries of one of 76, chosen by size. They are single runs on four busy cores, where CPU-seconds vary by a fifth. Preparing the sets takes about 20 more.
+
+| change | its own gain |
+| --- | --- |
+| Carry guards that bind by their margins | No proof in 76 steps became one in 25 to 28 |
+| A waypoint at 0.3% of the cost | The solve for room took 12 steps, not 16 short ones. From the deep waypoint, the drill's gate took 59 |
+| Foresee the room in voltages from the plans | One solve, not two: 52 to 62 CPU-s, from 108. The median bus needs 83% of what is kept, and one in a thousand over 114%. None fell short |
+| New sets come in at three times the barrier, not once | 14 steps against 17, with all late |
+| Waves go deeper as fewer areas are still to come | With a tenth late, 18 steps, which is no gain without the next row |
+| Review the guards after the first step | Those 18 became 7. The review had come at the wanted gap, and found 83 MVA |
+| On a congested day, bring the areas in at up to ten times the barrier | 26 and 29 steps, from 54 and 54: 104 CPU-s, from 149. **It costs** 4 to 7 steps on 1,354 buses, and would cost 5 on a day that isn't congested, so it follows the prices on plan |
+
+| the solve after the gate | steps | CPU-s | savings proven |
+| --- | --- | --- | --- |
+| With no rehearsal | 26 | 61 | 99.4% |
+| After a rehearsal, with every area's summary still to come | 14 | 42 | 99.5% |
+| After three waves, with a tenth of the summaries still to come | 7 | 28 | 99.7% |
+
+A wave takes 7 to 10 CPU-s. With a third of the areas late, two runs took 16 and 18 steps, since one or two periods held up the proof. So a head start saves between a fifth and a half of the solve.
+We had expected far more. What stays is the catching up of new sets (5 CPU-s), the steps at 1.3 each, the bound and the settling (3.5), and the check (9.5).
+
+### Starting from the last cycle's waypoint lost
+
+`alternatives/last-cycles-waypoint.patch` moved the gate's waypoint on by a period, and gave the new last period a copy of the one before. On the replay with no margins a calm cycle took 7 steps and 34 CPU-s, against 26 and 64, and we thought it had won. The next cycle took 13.
+
+| on the drill's fleet | result |
+| --- | --- |
+| From 30 times the wanted gap | No proof in 16 steps |
+| From 0.3% of the cost | Still 3 times the wanted gap after 22. The new period's steps were 1% long, and its ramps passed that on to the 15 before it |
+| The new period first steps alone | The same |
+| Raising the barrier 8 or 64 times, with or without loosening every limit | No proof in 20 |
+| Loads 1.5% lower | The gap fell to a third in 22 steps |
+
+Solving the last few hours again from a flat start would probably mend it. But every set is new in every cycle, so it could at best equal a rehearsal with all areas late.
+
+### What else was tried
+
+| tried | result |
+| --- | --- |
+| Preparing sets with shorter steps, bolder aims, or correctors on the way in | 8% fewer steps at best. An area takes about 11 to get inside, 5 to its centre and 16 to its plan |
+| Bringing the areas in later, at 0.3 or 0.1 of the cost | Both days crawled |
+| A higher first barrier for the areas alone | The congested day still crawled |
+| A first barrier and gaps ten times as high on 9,241 buses | Its first twelve steps each left 85% of the gap, against 75% |
+| Letting a period that lags take steps alone | Begun for 9,241 buses. Its measurements were lost, and it was not repeated |
+
+The check's vectors take 4.0 steps where their trials need 2.8. Grouping trials by the steps that they took in another period could save a third of it at most, and was not built.
+
 ## Not done
 
-A day with a violation, or a DC line that had to be held to one way, gets no head start. On a small grid the plans are still solved after the gate, for `cost_on_plan`. In a calm cycle on one machine the last eighth of the summaries comes within a few tenths of a second, so a rehearsal gets little done. Beginning sooner would cost the areas a whole solve's CPU, and with all sets late it saves none. Each cycle's rehearsal starts from nothing, though the last cycle's waypoint is only a period out.
+- **A calm cycle has no head start to speak of.** Its rehearsal shares the cores with preparing the sets, and the gate's solve goes on from wherever it had got to.
+- **A congested day whose margins cost a contingency is still solved five times or more,** unless a rehearsal has had the minutes to end.
+- **The guards still don't settle on 9,241 buses.** Nothing here was aimed at that, and no whole solve was run.
+- A solve for fresh limits trusts its other guards, and so finds a collapse late. On 1,354 buses one ran to 70 steps, and was then discarded.
+- `attempts.rs` lists the optimiser's solves in order, but the scheduler's stopgaps are still beside it, in `punctual.rs`.
+- A day with a violation, or a DC line that had to be held to one way, gets no head start.
+- On a small grid the plans are still solved after the gate, for `cost_on_plan`. In a calm cycle on one machine the last eighth of the summaries comes within a few tenths of a second, so a rehearsal gets little done. Beginning sooner would cost the areas a whole solve's CPU, and with all sets late it saves none.
