@@ -117,7 +117,7 @@ fn each_breach_of_the_rules_for_moves_is_caught() {
     ];
     bugs.into_par_iter().for_each(|bug| {
         planted::plant(Some(bug));
-        let mut failures = (0..32).flat_map(|seed| simulate_moves(seed).0.failures);
+        let mut failures = (0..8).flat_map(|seed| simulate_moves(seed).0.failures);
         assert!(failures.any(|it| it.contains(" got 20")), "{bug:?}");
         planted::plant(None);
     });

@@ -10,6 +10,7 @@ use std::time::Duration;
 use disk::SimulatedDisk;
 use documents::Name;
 use rand::Rng;
+use station::state::Note;
 
 use super::pair::TAKEOVER;
 use super::{AREA, COPIES, PROMISED, REPLICAS, Run};
@@ -74,6 +75,7 @@ pub fn simulate_moves(seed: u64) -> (Verdict, [usize; 2]) {
         .filter(|it| it.code == 200)
         .count();
     let counts = [own.removed, accepted];
+    own.play_ambush();
     own.check_takeover();
     (own.run.finish().0, counts)
 }
@@ -186,7 +188,12 @@ impl Moves {
     }
 
     fn send(&mut self) {
-        let (copy, time) = (self.any_present(), self.run.feeder.time);
+        let copy = self.any_present();
+        self.send_to(copy);
+    }
+
+    fn send_to(&mut self, copy: usize) {
+        let time = self.run.feeder.time;
         let (file, text) = match self.random().random() {
             true => (
                 LIST,
@@ -271,7 +278,10 @@ impl Moves {
             .run
             .world
             .call(LOOK / 10, async move { admin.view(AREA).await });
-        let incarnation = view.and_then(Result::ok).map(|it| it.status.incarnation);
+        let view = view.and_then(Result::ok);
+        let homes = view.as_ref().and_then(|it| Note::decode(&it.inputs).homes);
+        let is_named = |copy: &usize| homes.iter().any(|it| it.has(COPIES[*copy]));
+        let incarnation = view.map(|it| it.status.incarnation);
         let is_active = |copy: &usize| {
             incarnation.is_some()
                 && self
@@ -296,6 +306,12 @@ impl Moves {
                 failure = Some(format!(
                     "{name} got {code}, and is on {disks} disks: {:?}",
                     Vec::from_iter(MACHINES.map(|it| has(it, name)))
+                ));
+            }
+            let lacking = MACHINES.filter(is_named).find(|it| !has(*it, name));
+            if let (Some(copy), 200, 0) = (lacking, code, lost) {
+                failure = Some(format!(
+                    "{name} got 200, and copy {copy} is named without it"
                 ));
             }
             let Some(copy) = active.filter(|it| *code == 200 && !has(*it, name)) else {
@@ -339,6 +355,32 @@ impl Moves {
         }
         let all = Vec::from_iter(MACHINES.map(|it| self.standing(it)));
         self.fail(format!("it never settles on two machines: {all:?}"));
+    }
+
+    /// The faults that random ones seldom line up: a standby is replaced while it is cut off with a document
+    /// of its own, by a machine whose disk is full at first. It returns while the named copies are down.
+    fn play_ambush(&mut self) {
+        self.settle();
+        let (Some(active), &[one, other]) = (self.active(), &self.present()[..]) else {
+            return;
+        };
+        let (old, new) = (one + other - active, 3 - one - other);
+        self.send_to(active);
+        self.watch(PROMISED);
+        self.run.hosts[new].folder().set_capacity(Some(0));
+        self.choose_standby(new);
+        self.watch(2 * PROMISED);
+        self.run.world.set_cut(COPIES[old], true);
+        self.run.hosts[new].folder().set_capacity(None);
+        self.watch(TAKEOVER);
+        for copy in [old, active, old] {
+            (0..4).for_each(|_| self.send_to(copy));
+            self.watch(PROMISED);
+        }
+        (self.run.world).kill(COPIES[active], Loss::Unsynced);
+        (self.run.world).kill(COPIES[new], Loss::Unsynced);
+        self.run.heal();
+        self.watch(2 * TAKEOVER);
     }
 
     fn check_takeover(&mut self) {

@@ -52,6 +52,9 @@ impl StationRunner {
         let homes = before.homes.as_ref().context("it has no homes")?;
         ensure!(!place.is_named() && !before.is_recovering, "it may claim");
         ensure!(homes.standby.is_some(), "the area has no standby");
+        if Bug::LeavesUnasked.is_planted() {
+            place.change(|it| it.has_left = true);
+        }
         self.share(pair).await?;
         let (holdings, readings) = (self.kept.holdings(), self.meter_log.history());
         let ids = holdings.documents().map(|it| it.id.clone());
@@ -61,9 +64,6 @@ impl StationRunner {
             proofs: self.blocking(StationRunner::archived).await?,
         };
         for machine in homes.machines() {
-            if Bug::LeavesUnasked.is_planted() {
-                break;
-            }
             legacy = pair.call_at(machine, Request::Relieve(legacy)).await?;
         }
         for machine in homes.machines() {

@@ -1,0 +1,71 @@
+# An operator's areas as one pool of machines
+
+## The problem
+
+An operator with 1,200 areas needed 7,200 commands to enrol, 4,800 ports and 2,400 calls for one weather update. Areas were placed by hand, every machine had an idle twin, and nothing could stop or move one area.
+In the national run, the slowest machine took 1.3 to 2.3 times the median.
+
+## Who decides where an area is
+
+Only the chosen design was built.
+
+| option | why not, or why |
+| --- | --- |
+| Kubernetes or Nomad | They need their own quorum, and would be a second judge of who is active |
+| A Raft group of the operator's machines | Two machines could not fail over |
+| Placement as a hash of the machines that are up | Every flap moves areas, and a move copies an archive |
+| **The registry's note names two machines, and only the active copy changes them** | The registry already fences that note by incarnation. The pool needs no leader, and the pair's link stays |
+
+So everything that bears on safety is in the area's process (`runner/pair/{place,joining,leaving}.rs`), where the simulation runs it. `flexgate areas` only starts processes, brings folders and asks for steps.
+People's orders (stop, drain, move) are a map that machines merge by stamp. A lost or late order costs time, and nothing else.
+
+- **The note has machines' names, not addresses or hashes.** An address may change, and a hash of "m1" hides nothing.
+- **No "joining" machine is noted.** A copy that is being filled stays because the active copy refuses to let it leave, and any update ends its attempt. That saves a write, and the model shows that both rules are needed.
+- **Each copy also saves its homes, and their number has the time as a floor.** Otherwise a restored registry could name two machines that no longer have the area.
+- **A copy that has left is kept for a week.** Its documents, readings and archive are checked first, but a folder may hold files that the operator put there.
+- **A drain moves no copy unless `--empty` says so.** A patch takes minutes, and an archive may be gigabytes.
+- **A new area's folder is sent before its first start.** Starting 1,200 on one machine and handing them over would need that machine's memory and time for all of them.
+- **Renewals are unchanged.** The ledger allows two lines of a key. If both have gone with old machines, the present copies can renew once one of those lines has a quarter of its life left. This is reasoned, not tested.
+
+## How moves were checked
+
+`runner/pair/model/moves.rs` explores claims, notes in flight, changes of standby, removals and restarts on three machines. Three incarnations and four changes take 2.5 million states, and two changes with a wiped or rolled-back disk 13.7 million. Without any one of its eight rules it finds a breach.
+
+**The model found a bug in the first design.** A is displaced by B without knowing. B fills C, sends the note that names C, and restarts. A then passes B a reading, B says that it has it, and A answers 200. C takes over without it.
+A standby now vouches only to the copy that named it.
+
+`simulate --moves` runs real stations on three machines with a plant and a feed. It found that a leaving copy could wait for ever for the standby to get a document that the active copy had already retired. The active copy now says what the standby must have instead.
+Three of its first 200 seeds failed by the checker's own fault: it read the disks before a call and the answers after it, and let time skip before the plant had looked. With only the checker mended, those seeds hold on the same code.
+Its random faults then caught none of three planted bugs in 16 seeds each. So it now also demands that every named machine has each document that got 200, and ends with a scripted ambush.
+
+A model tester then ran real processes against the manual:
+
+| it found | now |
+| --- | --- |
+| A pool of one ran its areas outside any pool. A machine that had been taken out could claim one on old readings, and an old disk answered 200 while it waited | One machine notes its homes too. My wrong guess was that one machine needed none |
+| With 100 ms between machines and a list every second, 8 of 11 handovers made the successor hold for 0.5 to 0.8 s, since the note was ahead of its documents | The note waits up to 1 s for a standby that keeps up. No hold in 3 handovers |
+| A steady feed kept an area from ever being between summaries, so a drain took over 100 s | After 10 s the summary is left to the successor. On a slow link, proofs that change faster than they cross still block it |
+| One 409 made a standby unfit for good | That warning no longer counts |
+| A named standby on an old disk never got the meter's log | It is sent whenever the standby's is shorter |
+
+A gateway showed invalid outputs for 0.1 to 0.8 s at each handover, as it had for a pair. It now keeps the old copy's last answer within its lease, for as long as that copy's files stand. There was then no invalid sample in two handovers.
+
+## Placement by cost
+
+An area's work is the processor time of its last whole summary, times its machine's speed per processor second. A machine's speed is a fixed sum, timed on all its cores by the wall clock, so that stolen time counts. The sum is not a real summary, and its fit to machines of different makes is not measured.
+
+`bench/pool.py` ran 240 generated areas of 500 to 3,000 buses on eight machines of three cores each, on one 32-core EPYC. Each case ran once. The slow machine was stopped for 8 ms in every 20.
+
+| storm | slowest machine, s | median, s | ratio |
+| --- | --- | --- | --- |
+| By count, in three runs | 28.7, 38.9, 33.0 | 21.6, 28.7, 19.3 | 1.33, 1.35, 1.71 |
+| By cost, in the second of those | 28.7 | 26.3 | 1.09 |
+| One machine at 60%, not yet balanced for it | 58.7 | 23.4 | 2.51 |
+| The same, balanced | 24.2 | 21.8 | 1.11 |
+| One machine dead, in the second run | 27.7 | 27.0 | 1.03 |
+
+- A balance moved 21 to 40 areas in 4 to 6 s. From folders on one machine to summaries and standbys took 30 to 32 s.
+- The storm with a dead machine took 0.97 times the whole pool's. The cores predict 1.14, and the host was busy in that run, so the figure shows only that the loss is spread.
+- Draining and restarting all eight took 78 s, with four gates between, no gap and no area without a summary.
+- A machine that was killed early in a storm left no area without a summary 12 s later, though 224 were coarse.
+- **Its areas' outputs took up to 29.6 s in that run.** The benchmark's schedule was for a period over 15 minutes away, whose outputs queue among the summaries. It now schedules the next period, as a live exchange does.
