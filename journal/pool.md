@@ -68,4 +68,4 @@ An area's work is the processor time of its last whole summary, times its machin
 - The storm with a dead machine took 0.97 times the whole pool's. The cores predict 1.14, and the host was busy in that run, so the figure shows only that the loss is spread.
 - Draining and restarting all eight took 78 s, with four gates between, no gap and no area without a summary.
 - A machine that was killed early in a storm left no area without a summary 12 s later, though 224 were coarse.
-- **Its areas' outputs took up to 29.6 s in that run.** The benchmark's schedule was for a period over 15 minutes away, whose outputs queue among the summaries. It now schedules the next period, as a live exchange does.
+- **Its areas' outputs took up to 29.6 s in that run.** The benchmark's schedule was for a period over 15 minutes away, whose outputs queue among the summaries. It now schedules the next period, as a live exchange does. With that, 15 areas on three machines of one core had outputs within 9.3 s, of which the registry waits 8 for silence. It was not run again with 240.
