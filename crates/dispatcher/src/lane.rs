@@ -248,9 +248,12 @@ impl<'a> Lane<'a> {
     }
 
     fn search_if_needed(&mut self, flows: &mut Flows, tolerance: f64) {
+        let has_knees = !self.blender.triangulation.has_edges();
         for beam in [None, Some(8), Some(64), Some(512)] {
             let is_hopeless = match beam {
                 None | Some(8) => self.best.1.is_infinite(),
+                // The narrow search can miss a zigzag by any distance.
+                Some(64) if has_knees => self.best.1.is_infinite(),
                 Some(_) => self.best.1 > HOPELESS_MISS,
             };
             let is_too_slow = || beam.is_some() && (self.is_hasty || self.is_outdated());
@@ -258,7 +261,6 @@ impl<'a> Lane<'a> {
                 return;
             }
             let triangles = self.surface.triangles();
-            let has_knees = !self.blender.triangulation.has_edges();
             let mut measure = |spots: &[Spot]| {
                 let blends: Vec<_> = spots.iter().map(|&spot| self.blender.at(spot)).collect();
                 let cases: Vec<Case> = blends.iter().map(|it| (self.figures, &it.0[..])).collect();

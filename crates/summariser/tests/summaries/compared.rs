@@ -129,11 +129,11 @@ fn every_exchange_inside_a_creased_set_is_dispatched() {
         .into();
     files.devices = Some(
         "id,bus,kind,p_mw,q_mvar,e_mwh,soc,profile,q_of_p,q_of_u
-a,2,solar,1.14,,,,sun,0.31:0 1.14:-0.23,
-b,2,solar,1.12,,,,sun,0.66:0 1.12:-0.42,
-c,2,solar,0.47,,,,sun,0.05:0 0.14:0.02 0.28:-0.04 0.43:-0.15,
+a,2,solar,0.41,,,,sun,0.04:0 0.12:-0.02 0.25:0.04 0.37:-0.14,
+b,2,solar,0.65,,,,sun,0.06:0 0.19:-0.07 0.39:0.03 0.58:-0.21,
+c,2,solar,1.12,,,,sun,0.66:0 1.12:-0.42,
 d,2,battery,0.12,0.05,120,0.5,,,
-e,2,battery,0.61,,600,0.5,,,0.9775:0.18 0.9875:0 1.0103:0 1.0203:-0.18
+e,2,battery,0.3,,600,0.5,,,0.9775:0.09 0.9875:0 1.0103:0 1.0203:-0.09
 "
         .into(),
     );
@@ -149,7 +149,7 @@ e,2,battery,0.61,,600,0.5,,,0.9775:0.18 0.9875:0 1.0103:0 1.0203:-0.18
     let day = day_of(&files, 24);
     let certified = full(&day).unwrap();
     let (summary, evidence) = (certified.summary(), certified.evidence());
-    for seed in 0..12 {
+    for seed in 0..40 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let (one, other) = (on_the_edge(summary, random), on_the_edge(summary, random));
         let middle = |(a, b): (&Vec<f64>, &Vec<f64>)| [0, 1].map(|it| a[it].midpoint(b[it]));

@@ -40,6 +40,11 @@ fn kind_of(seed: u64) -> u64 {
     if seed < SEEDS { seed % 6 } else { 6 }
 }
 
+/// Half of the rings have no Q(P), so that their loads may err by the whole of their discs.
+fn has_plain_plants(seed: u64) -> bool {
+    WITH_RINGS.contains(&seed) && seed % 4 < 2
+}
+
 impl Trial {
     fn new(seed: u64) -> Option<Self> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -60,6 +65,9 @@ impl Trial {
             {
                 branch.impedance.im *= -0.5;
             }
+        }
+        for device in day.devices.iter_mut().filter(|_| has_plain_plants(seed)) {
+            device.curve = None;
         }
         for bus in &mut day.network.buses {
             (bus.v_min, bus.v_max) = (0.8, 1.2);
@@ -131,7 +139,7 @@ impl Trial {
         Vec::from_iter((0..BLENDS).map(|_| {
             let mut blend = case.blend(random);
             // A disc that has a curve's swing or a dead band's must leave room for those themselves.
-            if matches!(kind_of(self.seed), 1 | 2 | 6) {
+            if matches!(kind_of(self.seed), 1 | 2 | 6) && !has_plain_plants(self.seed) {
                 blend.error.0 = Complex::ZERO;
             }
             let edge = flows.choose(random).copied().unwrap_or(&day.flow);
