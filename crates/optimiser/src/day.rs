@@ -27,6 +27,8 @@ pub struct Day<'a> {
     pub flexible: Vec<Flexible<'a>>,
     /// What the other areas exchange, for each period and site.
     pub fixed: Vec<Vec<Complex>>,
+    /// Whether its plans are those that the areas would have with no orders. Such a day is only priced.
+    pub ignores_orders: bool,
     /// Whether its search should keep a start for a later one, and who else is told of that.
     pub leaves_start: bool,
     pub rehearsal: Option<&'a HeadStart>,
@@ -292,6 +294,7 @@ impl<'a> Day<'a> {
             outlooks,
             flexible,
             fixed,
+            ignores_orders: false,
             leaves_start: false,
             rehearsal: None,
             listener: None,
@@ -419,7 +422,11 @@ impl<'a> Day<'a> {
     /// For each period and site, with the other flexible areas as near their plans as they can be.
     pub fn exchanges_with(&self, moved: &[(usize, Point)]) -> Vec<Vec<Complex>> {
         let moved: HashMap<_, _> = moved.iter().map(|(index, point)| (*index, point)).collect();
-        let point = |it: &Flexible<'a>| moved.get(&it.index).copied().unwrap_or(it.set.nearest());
+        let plan = |set: &'a AreaSet| {
+            let unordered = set.unordered().filter(|_| self.ignores_orders);
+            unordered.unwrap_or(set.nearest())
+        };
+        let point = |it: &Flexible<'a>| moved.get(&it.index).copied().unwrap_or(plan(it.set));
         let points: Vec<_> = self
             .flexible
             .iter()

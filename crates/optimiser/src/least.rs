@@ -22,7 +22,7 @@ use crate::secure::{
     set_watches, without_guards,
 };
 use crate::starts::Starts;
-use crate::straight;
+use crate::{straight, unordered};
 
 use crate::transmission::Conditions;
 use crate::{
@@ -88,6 +88,7 @@ pub fn optimise_from(
     }
     .solve(start, haste)
     .counted_from_plans(grid, outlooks)
+    .counted_from_no_orders(areas)
 }
 
 /// One solve at the ordinary penalties, with no contingencies and no margins. It shows quickly which limits are hard to keep.
@@ -124,6 +125,15 @@ pub enum Effort {
     Full,
 }
 
+/// With no watches yet.
+pub fn conditions<'a>(outlooks: &'a [Outlook], margins: &[Margins]) -> Vec<Conditions<'a>> {
+    let mut all = Vec::from_iter(outlooks.iter().map(Conditions::from));
+    for (outlook, margins) in all.iter_mut().zip(margins) {
+        outlook.margins = margins.clone();
+    }
+    all
+}
+
 /// It trusts all that the rules carry from the last cycle.
 pub fn optimise_as_taught(
     leads: &Leads,
@@ -141,10 +151,8 @@ pub fn optimise_as_taught(
     } = problem;
     let has_carried_limits = has_carried_limits(grid, rules);
     Crew::with(problem.useful_threads(), |crew| {
-        let mut outlooks: Vec<_> = outlooks.iter().map(Conditions::from).collect();
-        for (outlook, margins) in outlooks.iter_mut().zip(margins) {
-            outlook.margins = margins.clone();
-        }
+        let unordered = unordered::prices(crew, (problem, margins), haste);
+        let mut outlooks = conditions(outlooks, margins);
         let last = set_watches(crew, grid, rules, &mut outlooks);
         let weighted = |outlooks: &[Conditions], weight: f64, haste: Hurry| {
             let mut day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
@@ -156,12 +164,14 @@ pub fn optimise_as_taught(
             day.leaves_start = day.rehearsal.is_some() || may_lack_room;
             day.set_restless(false);
             let (mut on_plan, mut saved) = (None, Vec::new());
-            let (first, prices) = straight::solve(&day, haste).unwrap_or_else(|| {
+            let straight = straight::solve(&day, unordered.as_deref(), haste);
+            let (first, prices) = straight.unwrap_or_else(|| {
                 let (plans, warm) = day.on_plan(haste);
                 if !plans.is_lawful() && !day.is_intricate() {
                     saved = crew.map(&warm.periods, GridIterate::save);
                 }
-                let prices = on_plan.insert(plans.clone()).prices();
+                let own = on_plan.insert(plans.clone()).prices();
+                let prices = unordered.clone().unwrap_or(own);
                 (
                     search(&day, &prices, Incumbent::new(plans), warm, haste),
                     prices,

@@ -38,6 +38,7 @@ mod starts;
 mod straight;
 
 mod transmission;
+mod unordered;
 
 pub use area::{AreaSet, Bounds, ORDER_TOLERANCE_MW, Room, Shape, TEAM, Unusable, grouped};
 pub use head_start::HeadStart;

@@ -177,8 +177,8 @@ pub struct Outcome {
     pub(crate) worth_of_higher_limits: f64,
     /// The part of the cost that is for violations.
     pub penalty: f64,
-    /// The part of the cost that is the worth of stored energy: what the plans would have left after
-    /// the last period, less what the schedule leaves.
+    /// The part of the cost that is the worth of stored energy: what the plans, with no orders, would
+    /// have left after the last period, less what the schedule leaves.
     pub stored_energy_spent: f64,
     /// For each area, what a MWh left in store is worth.
     pub stored_energy_prices: Vec<f64>,
@@ -216,6 +216,20 @@ impl Outcome {
     /// Whether to take that of the same day [at leisure](crate::Leads::at_leisure), which must have no more violation.
     pub fn gives_way_to(&self, searched: &Self) -> bool {
         crate::least::is_as_lawful(searched, self)
+    }
+
+    /// With the zero of all its costs moved.
+    pub(crate) fn dearer_by(mut self, money: f64) -> Self {
+        let costs = &mut self.costs;
+        for cost in [
+            &mut costs.cost,
+            &mut costs.cost_on_plan,
+            &mut costs.cost_lower_bound,
+            &mut self.cost_floor,
+        ] {
+            *cost += money;
+        }
+        self
     }
 
     /// In order of period.

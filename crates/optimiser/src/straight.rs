@@ -26,12 +26,18 @@ pub fn suits(day: &Day) -> bool {
     day.model.grid.is_large() && day.is_intricate()
 }
 
-/// If that suits the day, and gives a schedule. Also returns some periods' prices on plan.
-pub fn solve(day: &Day, haste: Hurry) -> Option<(Found, Vec<Vec<Complex>>)> {
+/// If that suits the day, and gives a schedule. Also returns some periods' prices on plan,
+/// or those [with no orders](crate::unordered::prices) if it is given them.
+pub fn solve(
+    day: &Day,
+    unordered: Option<&[Vec<Complex>]>,
+    haste: Hurry,
+) -> Option<(Found, Vec<Vec<Complex>>)> {
     if !suits(day) || haste() >= Haste::Utmost {
         return None;
     }
     let (warm, prices) = first_steps(day, haste);
+    let prices = unordered.map_or(prices, <[_]>::to_vec);
     let found = search(day, &prices, Incumbent::new(Candidate::none()), warm, haste);
     found.best.is_balanced.then_some((found, prices))
 }
@@ -39,9 +45,6 @@ pub fn solve(day: &Day, haste: Hurry) -> Option<(Found, Vec<Vec<Complex>>)> {
 /// A period's steps on its own cost a fraction of the whole day's.
 fn first_steps<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex>>) {
     let is_taught = day.is_taught();
-    if day.is_guarded() && !is_taught {
-        scout_plans(day, 0.0, haste);
-    }
     let prices = prices_on_plan(day, haste);
     let height = height(day, &prices);
     let mut periods = day.crew.map(0..day.outlooks.len(), |period| {
@@ -66,8 +69,11 @@ fn first_steps<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex
     )
 }
 
-/// By site, in some of the periods.
-fn prices_on_plan(day: &Day, haste: Hurry) -> Vec<Vec<Complex>> {
+/// By site, in some of the periods. A day with no guards yet gets its first.
+pub fn prices_on_plan(day: &Day, haste: Hurry) -> Vec<Vec<Complex>> {
+    if day.is_guarded() && !day.is_taught() {
+        scout_plans(day, 0.0, haste);
+    }
     let stride = day.outlooks.len().div_ceil(PRICED.0);
     let some = day.planned_periods().step_by(stride);
     day.crew.map(some, |(outlook, exchanges)| {

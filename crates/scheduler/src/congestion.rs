@@ -68,6 +68,23 @@ pub fn congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
     all
 }
 
+/// A branch's row from 1, for each period in which its rating binds in the intact grid though it isn't
+/// congested, since it keeps room for the areas' errors.
+pub fn binding_by_room(case: &Case, periods: &[GridState]) -> impl Iterator<Item = usize> {
+    periods.iter().flat_map(|state| {
+        let intact = state
+            .bottlenecks
+            .iter()
+            .filter(|it| it.contingency.is_none());
+        let has_room =
+            |row: &usize| state.loading_mva(*row) < CONGESTED_SHARE * case.branches[*row].rate_mva;
+        intact
+            .map(|it| it.branch)
+            .filter(has_room)
+            .map(|row| row + 1)
+    })
+}
+
 /// The greatest excess comes first, since a larger imbalance hides it in `overload_mw`.
 pub fn all_congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
     let congestion = |row: usize, rating_mva: f64, loads: Vec<f64>| Congestion {

@@ -78,6 +78,8 @@ pub struct AreaSet {
     id: u64,
     /// What it was last found to be [within](Self::within) some bounds.
     ordered: Mutex<Option<(Bounds, Arc<Self>)>>,
+    /// If it is itself such a part of a set, that whole set's nearest point.
+    unordered: Option<Point>,
 }
 
 static SETS_MADE: AtomicU64 = AtomicU64::new(0);
@@ -114,6 +116,7 @@ impl AreaSet {
                     points,
                     id: SETS_MADE.fetch_add(1, Ordering::Relaxed),
                     ordered: Mutex::default(),
+                    unordered: None,
                 }),
             };
             (name, set)
@@ -158,6 +161,11 @@ impl AreaSet {
     /// As near the plan as the set allows.
     pub(crate) fn nearest(&self) -> &Point {
         &self.points.nearest
+    }
+
+    /// The same with its orders lifted, if it has any.
+    pub(crate) fn unordered(&self) -> Option<&Point> {
+        self.unordered.as_ref()
     }
 
     /// The point, after as much of a change as keeps it inside.

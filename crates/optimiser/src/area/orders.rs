@@ -55,7 +55,8 @@ impl AreaSet {
                 }
                 let groups = shapes(&|at| with_bounds(&sets[at].0.shape, &wanted[at], opening));
                 for (at, set) in crew.map(groups, Self::of_group).into_iter().flatten() {
-                    found[at] = set.ok().map(Arc::new);
+                    let unordered = Some(sets[at].0.nearest().clone());
+                    found[at] = set.ok().map(|it| Arc::new(Self { unordered, ..it }));
                 }
             }
         });

@@ -14,6 +14,7 @@ mod newton;
 mod point;
 mod progress;
 mod shares;
+mod sharing;
 mod sweep;
 mod topology;
 mod what_if;

@@ -2,6 +2,7 @@
 
 use grid::Complex;
 
+use super::sharing::Sharing;
 use super::{Point, Topology, Trial, newton};
 use crate::{Bus, Contingency, GridState, Outlook, Transmission};
 
@@ -9,6 +10,8 @@ use crate::{Bus, Contingency, GridState, Outlook, Transmission};
 const STAGES: usize = 8;
 /// Smaller overloads are rounding, in MVA.
 const ROUNDING_MVA: f64 = 0.01;
+/// The most power flows for one island's generators to settle within their limits.
+const MOST_FLOWS: usize = 6;
 const NUDGE_MW: f64 = 1.0;
 
 /// One period of a schedule. Generators keep its voltages, and DC lines its transfers.
@@ -25,20 +28,15 @@ type Solution = (Vec<Complex>, f64);
 
 impl WhatIf<'_> {
     /// Each branch that would pass its rating, by row and with its MVA, if every generator that has
-    /// a plan kept to it and the areas drew this much more. `None` if no power flow was found.
+    /// a plan kept to it and the areas drew this much more. `None` if no power flow was found
+    /// within the generators' limits on P.
     pub fn overloads_on_plan(self, more: &[(Bus, Complex)]) -> Option<Vec<(usize, f64)>> {
         let mut all = Vec::new();
         for island in &self.islands(&Contingency::default()) {
             let mut point = self.point(island);
             let areas = more.iter().map(|it| (it.0.0, it.1));
-            let mut drawn = Vec::from_iter(areas.filter(|it| island.is_live[it.0]));
-            drawn.extend(point.running().filter_map(|(row, unit)| {
-                let less = unit.output.re - self.outlook.bid(row)?.plan_mw;
-                Some((unit.bus, less.into()))
-            }));
-            self.balance_by_unplanned(&mut point, &mut drawn);
-            let solution =
-                in_stages(&point, &drawn, 1).or_else(|| in_stages(&point, &drawn, STAGES))?;
+            let drawn = Vec::from_iter(areas.filter(|it| island.is_live[it.0]));
+            let solution = self.balanced(&mut point, &drawn)?;
             for (place, branch) in self.grid.branches.iter().enumerate() {
                 let mva = loading_mva(&point, place, &solution);
                 if branch.rating.is_some_and(|it| mva > it + ROUNDING_MVA) {
@@ -84,30 +82,31 @@ impl WhatIf<'_> {
         )
     }
 
-    /// Generators with no plan make up for what is drawn, as far as they can. If that is enough, they
-    /// also take the change in losses. Otherwise all share the rest, as after a contingency.
-    fn balance_by_unplanned(self, point: &mut Point, drawn: &mut Vec<(usize, Complex)>) {
-        let wanted: f64 = drawn.iter().map(|it| it.1.re).sum();
-        let free = point
-            .running()
-            .filter(|it| self.outlook.bid(it.0).is_none());
-        let free = Vec::from_iter(free.map(|it| *it.1).filter(|it| it.weights[1] > 0.0));
-        let room = |it: &super::Unit| (it.range[usize::from(wanted > 0.0)] - it.output.re).abs();
-        let whole: f64 = free.iter().map(room).sum();
-        let share = (wanted / whole.max(f64::MIN_POSITIVE)).clamp(-1.0, 1.0);
-        drawn.extend(free.iter().map(|it| (it.bus, (-share * room(it)).into())));
-
-        let losses: f64 = point.powers.drawn.iter().map(|it| it.re).sum();
-        let ranges: f64 = free.iter().map(|it| it.range[1] - it.range[0]).sum();
-        if whole >= wanted.abs() && ranges > losses.abs() {
-            for (row, unit) in point.units.iter_mut().enumerate() {
-                if let Some(unit) = unit {
-                    let is_free = self.outlook.bid(row).is_none() && unit.weights[1] > 0.0;
-                    unit.weights =
-                        [f64::from(is_free) * (unit.range[1] - unit.range[0]) / ranges; 2];
-                }
+    /// The power flow with this much more drawn. The change in losses is shared like the rest, so it
+    /// is solved again if that takes a generator past a limit.
+    fn balanced(self, point: &mut Point, drawn: &[(usize, Complex)]) -> Option<Solution> {
+        let sharing = Sharing::new(point, self.outlook);
+        let mut shares =
+            sharing.of(drawn.iter().map(|it| it.1.re).sum::<f64>() - sharing.to_plans());
+        for _ in 0..MOST_FLOWS {
+            let mut drawn = drawn.to_vec();
+            for (unit, share) in point.units.iter_mut().flatten().zip(&shares) {
+                unit.weights = [share.weight; 2];
+                drawn.push((
+                    unit.bus,
+                    (unit.output.re - share.plan_mw - share.more_mw).into(),
+                ));
+            }
+            let solution =
+                in_stages(point, &drawn, 1).or_else(|| in_stages(point, &drawn, STAGES))?;
+            let given = Vec::from_iter(shares.iter().map(|it| it.more_mw + it.weight * solution.1));
+            shares = sharing.of(given.iter().sum());
+            let mut each = shares.iter().zip(given);
+            if each.all(|(share, mw)| (share.more_mw - mw).abs() <= ROUNDING_MVA) {
+                return Some(solution);
             }
         }
+        None
     }
 }
 

@@ -80,25 +80,13 @@ impl Outlook {
 
 impl Outcome {
     /// With costs in which a generator on its plan costs nothing.
-    pub(crate) fn counted_from_plans(mut self, grid: &Transmission, outlooks: &[Outlook]) -> Self {
+    pub(crate) fn counted_from_plans(self, grid: &Transmission, outlooks: &[Outlook]) -> Self {
         let of_period = |outlook: &Outlook| {
             let rows = (0..outlook.bids.len()).filter(|row| grid.runs(*row, outlook));
             let planned = rows.filter_map(|row| Some(outlook.bid(row)?.plan_mw.max(0.0)));
             planned.sum::<f64>() * outlook.worth_of_plans()
         };
-        let (worth, costs) = (
-            PERIOD_HOURS * outlooks.iter().map(of_period).sum::<f64>(),
-            &mut self.costs,
-        );
-        for cost in [
-            &mut costs.cost,
-            &mut costs.cost_on_plan,
-            &mut costs.cost_lower_bound,
-            &mut self.cost_floor,
-        ] {
-            *cost -= worth;
-        }
-        self
+        self.dearer_by(-PERIOD_HOURS * outlooks.iter().map(of_period).sum::<f64>())
     }
 }
 

@@ -7,7 +7,7 @@ use grid::PERIOD_HOURS;
 use optimiser::Outcome;
 use summary::{Findings, Part, Schedule};
 
-use crate::congestion::{all_binding, all_congested};
+use crate::congestion::{all_binding, all_congested, binding_by_room};
 use crate::{Earlier, Inputs};
 
 /// How many generators and areas are named.
@@ -98,6 +98,9 @@ fn limits(sides: [Side; 2]) -> String {
         let others = all_binding(case, &ramps, &outcome.periods).into_iter();
         for (name, count) in branches.chain(others.map(|it| (it.to_string(), it.periods))) {
             periods.entry(name).or_default()[side] = count;
+        }
+        for branch in binding_by_room(case, &outcome.periods) {
+            periods.entry(format!("branch {branch}")).or_default()[side] += 1;
         }
     }
     let mut all = Vec::from_iter(periods);
@@ -224,4 +227,22 @@ fn a_limit_that_bound_all_along_is_not_shown_as_new() {
         (branches.count(), changed),
         (11, vec![vec!["branch", "1", "1", "-"]])
     );
+}
+
+#[test]
+fn a_branch_that_binds_short_of_its_rating_is_among_the_tightest() {
+    let solve = |mva: f64| {
+        let case = format!(
+            "mpc.baseMVA = 100;
+            mpc.bus = [1 3 0 0 0 0 1 1 0 220 1 1.1 0.9; 2 2 150 0 0 0 1 1 0 220 1 1.1 0.9];
+            mpc.gen = [1 0 0 99 -99 1 100 1 200 0; 2 0 0 99 -99 1 100 1 200 0];
+            mpc.branch = [1 2 0 0.01 0 {mva} 0 0 0 0 1];
+            mpc.gencost = [2 0 0 2 20 0; 2 0 0 2 90 0];"
+        );
+        crate::plan::tests::with_no_areas(&[("transmission.m", &case)], 2)
+    };
+    // With room of 5 MVA for errors, the second line would have the first one's schedule.
+    let (full, roomy) = (solve(100.0), solve(105.0));
+    let table = limits([(&full.0, &full.1), (&roomy.0, &full.1)]);
+    assert!(table.contains(&row("branch 1", ["2", "2"])), "{table}");
 }

@@ -178,3 +178,51 @@ fn unfit_orders_are_refused_by_name() {
         assert!(error.contains(cause), "{orders}: {error}");
     }
 }
+
+/// It plans to import 10 MW, and a battery with 2 MWh of room each way may change that by 4 MW.
+fn with_battery(periods: usize) -> Summary {
+    let mut summary = area("a", periods);
+    for period in &mut summary.periods {
+        let ends = [(0, [6.0, 14.0]), (1, [-1.0, 1.0]), (2, [-2.0, 2.0])];
+        period.columns[2] = "stored_mwh".into();
+        period.facets = Facets::new(3);
+        for (column, [least, most]) in ends {
+            let normal = |sign: f64| [0, 1, 2].map(|at| sign * f64::from(at == column));
+            period.facets.push(&normal(-1.0), -least);
+            period.facets.push(&normal(1.0), most);
+        }
+    }
+    let link = |at: usize| {
+        let mut terms = vec![(at, 2, 1.0), (at, 0, -0.25)];
+        terms.extend(at.checked_sub(1).map(|before| (before, 2, -1.0)));
+        Link { terms, max: -2.5 }
+    };
+    summary.links = (0..periods).map(link).collect();
+    summary
+}
+
+/// What an order for the last of two periods adds to each cost. Power costs 20, or 90 for an import above 11 MW.
+fn cost_of_order(bounds: &str) -> [f64; 3] {
+    let [without, with] = [String::new(), format!("a,{},,{bounds}", time(1))].map(|orders| {
+        let files = [
+            ("transmission.m", &*two_buses(&[161.0], 0.0)),
+            ("orders.csv", &format!("{HEADER}{orders}")),
+        ];
+        let schedule = Gate::new(&files, &[with_battery(2)], 2).solve().0;
+        let costs = schedule.header().costs;
+        [costs.cost, costs.cost_on_plan, costs.cost_lower_bound]
+    });
+    [0, 1, 2].map(|at| with[at] - without[at])
+}
+
+#[test]
+fn stored_energy_that_an_order_drains_is_paid_for() {
+    // The area gets 50 for each of 0.5 MWh, and the energy is worth what the plant saves.
+    assert_near(cost_of_order(",8"), &[25.0; 3], 0.2);
+}
+
+#[test]
+fn an_order_that_raises_a_price_makes_stored_energy_no_dearer() {
+    let added = 0.5 * 50.0 + 0.25 * (20.0 + 90.0) - 0.5 * 20.0;
+    assert_near(cost_of_order("12,"), &[added; 3], 0.2);
+}

@@ -173,3 +173,22 @@ fn a_forecast_cannot_drop_a_plan_but_a_stored_list_with_unfit_ones_still_opens()
     let stored = reader.parse(&bad, None).unwrap();
     assert!(stored.has_ramps() && reader.doubts(&stored)[0].text.contains("north"));
 }
+
+#[test]
+fn a_plant_shares_the_plans_imbalance_only_as_far_as_it_has_room() {
+    // The line carries what the first plant gives.
+    for (row, loading) in [
+        // It is sold out, and the plans are 40 MW short.
+        ("2,1,0.3,0", 200.0),
+        // It has room for 10 MW of its half of 60.
+        ("2,0.95,0.25,0", 200.0),
+        // The second has nothing to give up, so the first sheds the whole surplus.
+        ("1,0.95,0,0", 150.0),
+        ("1,0.6,0.05,0", 130.0),
+    ] {
+        let units = "1,north,30,-15,\n2,south,80,-25,";
+        let (_, report) = solve(&two_buses(&[110.0], 0.0), &[row], units);
+        let found = report.plan_overloads.iter().map(|it| it.loading_mva);
+        assert_near(found, &[loading], 0.1);
+    }
+}
