@@ -142,23 +142,16 @@ impl Report {
         if let Some(cause) = &self.stalled {
             bail!("the drill stalled: {cause}");
         }
-        ensure!(self.promises_broken == 0, "a promise was broken");
-        ensure!(
-            self.findings.wrong_outputs.is_empty(),
-            "an area's outputs were wrong"
-        );
-        ensure!(
-            self.findings.harm_from_bad_input.is_empty(),
-            "bad input did harm"
-        );
-        ensure!(
-            self.findings.wrong_inputs.is_empty(),
-            "a scheduler had the wrong inputs"
-        );
-        ensure!(
-            self.findings.late_gates.is_empty(),
-            "a timely gate was late"
-        );
+        let found = &self.findings;
+        let causes = [
+            (self.promises_broken, "a promise was broken"),
+            (found.wrong_outputs.len(), "an area's outputs were wrong"),
+            (found.harm_from_bad_input.len(), "bad input did harm"),
+            (found.wrong_inputs.len(), "a scheduler had the wrong inputs"),
+            (found.late_gates.len(), "a timely gate was late"),
+        ];
+        let causes = Vec::from_iter(causes.iter().filter(|it| it.0 > 0).map(|it| it.1));
+        ensure!(causes.is_empty(), "{}", causes.join(", and "));
         Ok(())
     }
 }
