@@ -11,6 +11,7 @@ The [docs](../README.md) describe the present.
 | | [whole-cycle](whole-cycle.md) | Where a cycle's time goes, around the summaries |
 | | [many-machines](many-machines.md) | What changed on real networks |
 | | [national-exchange](national-exchange.md) | What limits 3,800 areas on many machines |
+| | [national-cycle](national-cycle.md) | Two national runs of 0.6.0, and each stage's roofline |
 | | [one-of-each](one-of-each.md) | One solver and one meaning for a name, and why two physics stay |
 | Inputs | [readers](readers.md) | How files are read, and what is refused |
 | | [substations](substations.md) | Real substations, and limits on the exchange |
@@ -36,6 +37,10 @@ The [docs](../README.md) describe the present.
 | | [surplus](surplus.md) | Room for more sun than was forecast |
 | | [first-prover-deleted](first-prover-deleted.md) | The trial that let the prover of 0.1.0 go |
 | | [comparison-proof-review](comparison-proof-review.md) | A second reading of the proof by comparison networks, with its counter-examples |
+| | [comparison](comparison.md) | Proving radial networks with curves by comparison networks |
+| | [comparison-prover](comparison-prover.md) | That prover's choices, and its speed |
+| | [comparison-in-rings](comparison-in-rings.md) | The same proof in closed rings |
+| | [comparison-verifier](comparison-verifier.md) | How the verifier confirms it |
 | | [proof-speed](proof-speed.md) | The proof's time with forecast errors, and why low-voltage grids weren't reduced |
 | | [forecast-error](forecast-error.md) | How forecast error is bounded |
 | | [responding](responding.md) | Q(P) curves, and regulators inside an area |
@@ -60,6 +65,8 @@ The [docs](../README.md) describe the present.
 | | [levels](levels.md) | How far hierarchy goes, and where an update's time goes |
 | | [coarse](coarse.md) | The quick first summary |
 | | [thin-sets](thin-sets.md) | Sets with no inside |
+| | [lenses](lenses.md) | Thin sets under Q(U) |
+| | [refusals](refusals.md) | Quick refusals, and no wait for a summary that has failed |
 | | [threads](threads.md) | One summary on any number of threads |
 | | [cliffs](cliffs.md) | Areas that took many times the usual work |
 | | [layout](layout.md) | Fewer witnesses, placed by a shortest path |
@@ -77,6 +84,7 @@ The [docs](../README.md) describe the present.
 | | [outputs-proved-afresh](outputs-proved-afresh.md) | When outputs need a proof of their own |
 | | [standby](standby.md) | A second machine, and what a copy does that can't know whether it is active |
 | | [standby-inputs](standby-inputs.md) | Which of two copies has the newer inputs |
+| | [pool](pool.md) | An operator's areas as one pool of machines |
 | | [last-resort](last-resort.md) | Which outputs may stay when a store's charge is in doubt |
 | | [gateway](gateway.md) | Which side controls which data, and what vouches for a valid output |
 | | [live-inputs](live-inputs.md) | How outputs are guarded against new and bad input |
@@ -89,7 +97,11 @@ The [docs](../README.md) describe the present.
 | | [ties](ties.md) | Ties that switch while an area isn't listening |
 | Registry | [ledger](ledger.md) | The rules of the exchange |
 | | [log-8](log-8.md) | Revisions in the log, and what else changed with it |
-| | [overload](overload.md) | One budget, searches aside and hedged fetches, which wait in a patch |
+| | [overload](overload.md) | One budget, searches aside and hedged fetches |
+| | [fair-turns](fair-turns.md) | Fair turns, and slow as failed |
+| | [pieces](pieces.md) | Publishing a schedule in pieces |
+| | [drafts](drafts.md) | Publishing and verifying behind the check of contingencies |
+| | [registry-in-a-calm-cycle](registry-in-a-calm-cycle.md) | What a calm cycle costs the registry |
 | | [roll](roll.md) | Which copy runs an area, and whether it is there |
 | | [log-6](log-6.md) | Changing the log without breaking older areas, and the index of history |
 | | [registry](registry.md) | Payloads beside the log, and bursts |
@@ -106,11 +118,15 @@ The [docs](../README.md) describe the present.
 | | [idle-clients](idle-clients.md) | What idle clients cost |
 | | [renewal](renewal.md) | Renewing certificates with the authority's key offline |
 | | [console](console.md) | The console |
+| | [console-day](console-day.md) | The console's page for the day |
 | | [last-copies](last-copies.md) | What must be read before a copy is deleted |
 | Scheduler | [scheduler](scheduler.md) | The optimiser |
 | | [room-for-errors](room-for-errors.md) | Room on the grid for the areas' stated errors |
 | | [transmission](transmission.md) | The transmission grid's model |
 | | [solve](solve.md) | The solve's roofline, and starting before the gate |
+| | [head-start](head-start.md) | Rehearsing the day before its gate |
+| | [redispatch](redispatch.md) | Starting from the market's plans |
+| | [orders](orders.md) | Orders, and what the desk is told |
 | | [least-violation](least-violation.md) | One strict solve, and local damping for national grids |
 | | [schedule-findings](schedule-findings.md) | What a schedule says of itself |
 | | [shared-inputs](shared-inputs.md) | One set of inputs for both schedulers |
@@ -128,6 +144,7 @@ The [docs](../README.md) describe the present.
 | | [ci](ci.md) | Running the checks side by side |
 | | [fault-tests](fault-tests.md) | What the drills found |
 | | [simulation](simulation.md) | The seeded simulation |
+| | [public-benchmarks](public-benchmarks.md) | Judging sets on public grids |
 | | [audit](audit.md) | An independent audit of the promises |
 | | [leads-area](leads-area.md), [leads-tools](leads-tools.md) | Suspicions that were tried, and what came of each |
 | | [leads-untried](leads-untried.md) | Suspicions that nobody has settled |

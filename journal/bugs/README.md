@@ -1,7 +1,7 @@
 # The known bugs
 
 Each file says who found a bug, how it showed, its cause, the fix, its cost and its test. Testers and developers were all models.
-The open ones come first, and [the README](../../README.md#known-issues) says what users can do about them.
+The open ones come first, and [the known issues](../../docs/known-issues.md) say what users can do about them.
 
 | rank | means |
 | --- | --- |
@@ -11,26 +11,22 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 
 | bug | rank | state |
 | --- | --- | --- |
-| [history-reads-stop-registry](history-reads-stop-registry.md) | 1 | open |
-| [room-counts-on-full-plant](room-counts-on-full-plant.md) | 1 | open |
-| [thin-replica-skips-cycle](thin-replica-skips-cycle.md) | 1 | open |
-| [unread-replies-kill-replicas](unread-replies-kill-replicas.md) | 1 | open |
-| [curves-refuse-calm-night](curves-refuse-calm-night.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
-| [large-submits-hold-up-others](large-submits-hold-up-others.md) | 2 | open |
-| [late-forecast-adds-no-rows](late-forecast-adds-no-rows.md) | 2 | open |
-| [set-clock-ages-fresh-input](set-clock-ages-fresh-input.md) | 2 | open |
-| [thin-replica-holds-areas](thin-replica-holds-areas.md) | 2 | open |
-| [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
+| [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
+| [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
+| [generous-ring-refused](generous-ring-refused.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
-| [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
+| [room-omits-unused-energy](room-omits-unused-energy.md) | 3 | open |
+| [study-differs-from-published](study-differs-from-published.md) | 3 | open |
+| [thin-leader-delays-gate](thin-leader-delays-gate.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
+| [zigzag-curve-refuses-area](zigzag-curve-refuses-area.md) | 3 | open |
 | [abandoned-put-by-fast-meter](abandoned-put-by-fast-meter.md) | 1 | fixed |
 | [abandoned-put-undoes-charge-correction](abandoned-put-undoes-charge-correction.md) | 1 | fixed |
 | [abandoned-put-undoes-later-delivery](abandoned-put-undoes-later-delivery.md) | 1 | fixed |
@@ -166,6 +162,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [handover-forgets-rows](handover-forgets-rows.md) | 1 | fixed |
 | [healed-cut-delivers-disbelieved-state](healed-cut-delivers-disbelieved-state.md) | 1 | fixed |
 | [held-up-read-admits-late-order](held-up-read-admits-late-order.md) | 1 | fixed |
+| [history-reads-stop-registry](history-reads-stop-registry.md) | 1 | fixed |
 | [horizon-lets-backup-go-back](horizon-lets-backup-go-back.md) | 1 | fixed |
 | [hung-outputs-raise-no-alarm](hung-outputs-raise-no-alarm.md) | 1 | fixed |
 | [idle-battery-loses-its-curve](idle-battery-loses-its-curve.md) | 1 | fixed |
@@ -183,6 +180,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [import-wind-loses-error](import-wind-loses-error.md) | 1 | fixed |
 | [journal-less-standby-gives-way](journal-less-standby-gives-way.md) | 1 | fixed |
 | [large-backup-keeps-damage](large-backup-keeps-damage.md) | 1 | fixed |
+| [large-summaries-starve-small](large-summaries-starve-small.md) | 1 | fixed |
 | [late-amendment-drops-ramps](late-amendment-drops-ramps.md) | 1 | fixed |
 | [late-clock-of-two-stops-all](late-clock-of-two-stops-all.md) | 1 | fixed |
 | [late-dated-mean-pays-wrong-period](late-dated-mean-pays-wrong-period.md) | 1 | fixed |
@@ -390,6 +388,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [rollback-overwrites-backup](rollback-overwrites-backup.md) | 1 | fixed |
 | [rollback-undoes-meter-correction](rollback-undoes-meter-correction.md) | 1 | fixed |
 | [rolled-forecast-unverifiable](rolled-forecast-unverifiable.md) | 1 | fixed |
+| [room-counts-on-full-plant](room-counts-on-full-plant.md) | 1 | fixed |
 | [rotation-or-sale-misses-certificate](rotation-or-sale-misses-certificate.md) | 1 | fixed |
 | [row-changed-back-revives-point](row-changed-back-revives-point.md) | 1 | fixed |
 | [rows-above-header-dropped](rows-above-header-dropped.md) | 1 | fixed |
@@ -474,6 +473,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [takeover-overdraws-batteries](takeover-overdraws-batteries.md) | 1 | fixed |
 | [taps-run-out](taps-run-out.md) | 1 | fixed |
 | [tertiary-shunts-left-out](tertiary-shunts-left-out.md) | 1 | fixed |
+| [thin-replica-skips-cycle](thin-replica-skips-cycle.md) | 1 | fixed |
 | [third-change-ignores-hold](third-change-ignores-hold.md) | 1 | fixed |
 | [third-late-change-ignored](third-late-change-ignored.md) | 1 | fixed |
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
@@ -497,6 +497,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [unread-charger-stays-in-doubt](unread-charger-stays-in-doubt.md) | 1 | fixed |
 | [unread-page-is-pruned](unread-page-is-pruned.md) | 1 | fixed |
 | [unread-replies-fill-replica](unread-replies-fill-replica.md) | 1 | fixed |
+| [unread-replies-kill-replicas](unread-replies-kill-replicas.md) | 1 | fixed |
 | [unreadable-delivery-overwritten](unreadable-delivery-overwritten.md) | 1 | fixed |
 | [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
 | [unstated-supply-overloads](unstated-supply-overloads.md) | 1 | fixed |
@@ -552,6 +553,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [band-ends-move-charge](band-ends-move-charge.md) | 2 | fixed |
 | [bare-period-never-retried](bare-period-never-retried.md) | 2 | fixed |
 | [bound-beaten](bound-beaten.md) | 2 | fixed |
+| [bow-refuses-narrow-set](bow-refuses-narrow-set.md) | 2 | fixed |
 | [broken-row-taken-for-title](broken-row-taken-for-title.md) | 2 | fixed |
 | [busbar-change-called-renumbering](busbar-change-called-renumbering.md) | 2 | fixed |
 | [buyer-reads-sellers-payments](buyer-reads-sellers-payments.md) | 2 | fixed |
@@ -576,7 +578,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [costs-comma-cuts-price](costs-comma-cuts-price.md) | 2 | fixed |
 | [coupler-out-overload](coupler-out-overload.md) | 2 | fixed |
 | [covered-charge-false-outer](covered-charge-false-outer.md) | 2 | fixed |
+| [creased-set-not-dispatched](creased-set-not-dispatched.md) | 2 | fixed |
 | [curves-leave-no-room](curves-leave-no-room.md) | 2 | fixed |
+| [curves-refuse-calm-night](curves-refuse-calm-night.md) | 2 | fixed |
 | [curves-slow-refusal](curves-slow-refusal.md) | 2 | fixed |
 | [cut-off-fills-own-disk](cut-off-fills-own-disk.md) | 2 | fixed |
 | [damaged-page-lets-backup-go-back](damaged-page-lets-backup-go-back.md) | 2 | fixed |
@@ -590,6 +594,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | fixed |
+| [draft-lacks-ties](draft-lacks-ties.md) | 2 | fixed |
 | [drill-fails-on-curves-and-weather](drill-fails-on-curves-and-weather.md) | 2 | fixed |
 | [early-buyer-rewrites-sellers-periods](early-buyer-rewrites-sellers-periods.md) | 2 | fixed |
 | [edited-limits-pass-old-summary](edited-limits-pass-old-summary.md) | 2 | fixed |
@@ -650,6 +655,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [going-back-drops-outages](going-back-drops-outages.md) | 2 | fixed |
 | [going-back-silences-gateway](going-back-silences-gateway.md) | 2 | fixed |
 | [going-back-to-0-4-drops-outage](going-back-to-0-4-drops-outage.md) | 2 | fixed |
+| [guard-within-margin-dropped](guard-within-margin-dropped.md) | 2 | fixed |
 | [handover-keeps-old-operator](handover-keeps-old-operator.md) | 2 | fixed |
 | [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
 | [held-answers-lift-deadline](held-answers-lift-deadline.md) | 2 | fixed |
@@ -679,12 +685,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [kill-revives-restated-row](kill-revives-restated-row.md) | 2 | fixed |
 | [lagging-source-drops-meter-events](lagging-source-drops-meter-events.md) | 2 | fixed |
 | [large-contingency-outlasts-deadline](large-contingency-outlasts-deadline.md) | 2 | fixed |
+| [large-submits-hold-up-others](large-submits-hold-up-others.md) | 2 | fixed |
 | [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | fixed |
 | [last-date-crashes-both-schedulers](last-date-crashes-both-schedulers.md) | 2 | fixed |
 | [last-quarter-kills-all](last-quarter-kills-all.md) | 2 | fixed |
 | [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 2 | fixed |
 | [late-change-of-members](late-change-of-members.md) | 2 | fixed |
 | [late-close-overtakes-delay](late-close-overtakes-delay.md) | 2 | fixed |
+| [late-forecast-adds-no-rows](late-forecast-adds-no-rows.md) | 2 | fixed |
 | [late-news-clamped](late-news-clamped.md) | 2 | fixed |
 | [late-pass-counts-lost-minutes](late-pass-counts-lost-minutes.md) | 2 | fixed |
 | [late-pass-has-no-outputs](late-pass-has-no-outputs.md) | 2 | fixed |
@@ -707,6 +715,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [long-day-runs-out-of-files](long-day-runs-out-of-files.md) | 2 | fixed |
 | [long-lead-set-feeder](long-lead-set-feeder.md) | 2 | fixed |
 | [long-outage-list-stalls-new-case](long-outage-list-stalls-new-case.md) | 2 | fixed |
+| [long-queue-holds-other-operators](long-queue-holds-other-operators.md) | 2 | fixed |
 | [long-week-runs-out-of-files](long-week-runs-out-of-files.md) | 2 | fixed |
 | [loss-overwrites-archive](loss-overwrites-archive.md) | 2 | fixed |
 | [losses-cut-outer](losses-cut-outer.md) | 2 | fixed |
@@ -736,6 +745,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [narrow-supplies-slow-solve](narrow-supplies-slow-solve.md) | 2 | fixed |
 | [narrow-uplink-never-saves](narrow-uplink-never-saves.md) | 2 | fixed |
 | [nearest-safe-is-far](nearest-safe-is-far.md) | 2 | fixed |
+| [negative-reactance-fails-check](negative-reactance-fails-check.md) | 2 | fixed |
 | [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 2 | fixed |
 | [new-device-has-no-point](new-device-has-no-point.md) | 2 | fixed |
 | [no-margin](no-margin.md) | 2 | fixed |
@@ -752,7 +762,9 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [one-replica-confirms-wrong-clock](one-replica-confirms-wrong-clock.md) | 2 | fixed |
 | [one-spike-jams-gateway-meter](one-spike-jams-gateway-meter.md) | 2 | fixed |
 | [only-voter-closes-no-gate](only-voter-closes-no-gate.md) | 2 | fixed |
+| [optimal-short-of-published-savings](optimal-short-of-published-savings.md) | 2 | fixed |
 | [order-after-gate-ignored](order-after-gate-ignored.md) | 2 | fixed |
+| [order-shown-as-saving](order-shown-as-saving.md) | 2 | fixed |
 | [outer-cut-by-cautious-limits](outer-cut-by-cautious-limits.md) | 2 | fixed |
 | [outer-facets-hang-console](outer-facets-hang-console.md) | 2 | fixed |
 | [outer-leaves-out-last-tap](outer-leaves-out-last-tap.md) | 2 | fixed |
@@ -768,6 +780,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [phantom-revocation](phantom-revocation.md) | 2 | fixed |
 | [plain-outputs-lack-room](plain-outputs-lack-room.md) | 2 | fixed |
 | [plain-outputs-pass-exchange-limit](plain-outputs-pass-exchange-limit.md) | 2 | fixed |
+| [plan-overloads-pass-plants-limits](plan-overloads-pass-plants-limits.md) | 2 | fixed |
 | [power-cut-stops-schedulers](power-cut-stops-schedulers.md) | 2 | fixed |
 | [pp2-other-meaning](pp2-other-meaning.md) | 2 | fixed |
 | [pp3-second-tap](pp3-second-tap.md) | 2 | fixed |
@@ -826,6 +839,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [restore-then-revoke-locks-out](restore-then-revoke-locks-out.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed |
 | [restored-folder-undoes-delivery](restored-folder-undoes-delivery.md) | 2 | fixed |
+| [resumed-solve-keeps-old-limits](resumed-solve-keeps-old-limits.md) | 2 | fixed |
 | [retired-gateway-holds-restored-pair](retired-gateway-holds-restored-pair.md) | 2 | fixed |
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
 | [returned-store-told-to-pump](returned-store-told-to-pump.md) | 2 | fixed |
@@ -841,6 +855,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [revoked-replica-kept-too-long](revoked-replica-kept-too-long.md) | 2 | fixed |
 | [right-clock-keeps-old-correction](right-clock-keeps-old-correction.md) | 2 | fixed |
 | [rigid-line-collapses-period](rigid-line-collapses-period.md) | 2 | fixed |
+| [ring-summary-fails-check](ring-summary-fails-check.md) | 2 | fixed |
 | [ring-turns-shortfall-into-q](ring-turns-shortfall-into-q.md) | 2 | fixed |
 | [rolling-restart-blocks-correction](rolling-restart-blocks-correction.md) | 2 | fixed |
 | [rolling-restart-hides-dead-area](rolling-restart-hides-dead-area.md) | 2 | fixed |
@@ -851,6 +866,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [second-island-unstudied](second-island-unstudied.md) | 2 | fixed |
 | [second-source-stops-meter](second-source-stops-meter.md) | 2 | fixed |
 | [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | fixed |
+| [set-clock-ages-fresh-input](set-clock-ages-fresh-input.md) | 2 | fixed |
 | [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
 | [shared-clock-skips-cycles](shared-clock-skips-cycles.md) | 2 | fixed |
@@ -880,12 +896,14 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [split-trade-jumps-band](split-trade-jumps-band.md) | 2 | fixed |
 | [stale-concession-leaves-grid-insecure](stale-concession-leaves-grid-insecure.md) | 2 | fixed |
 | [stale-list-of-new-standby-stands](stale-list-of-new-standby-stands.md) | 2 | fixed |
+| [stalled-readers-shut-others-out](stalled-readers-shut-others-out.md) | 2 | fixed |
 | [standby-cable-refused](standby-cable-refused.md) | 2 | fixed |
 | [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
 | [standby-hides-tie-switch](standby-hides-tie-switch.md) | 2 | fixed |
 | [standby-hides-unwritable-outputs](standby-hides-unwritable-outputs.md) | 2 | fixed |
 | [standby-keeps-abandoned-proof](standby-keeps-abandoned-proof.md) | 2 | fixed |
 | [standby-restart-lets-renewal-end-link](standby-restart-lets-renewal-end-link.md) | 2 | fixed |
+| [standby-waits-for-limping-scheduler](standby-waits-for-limping-scheduler.md) | 2 | fixed |
 | [star-taps-refused](star-taps-refused.md) | 2 | fixed |
 | [stated-connection-limits-block-summary](stated-connection-limits-block-summary.md) | 2 | fixed |
 | [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
@@ -909,6 +927,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [tap-step-judged-without-error](tap-step-judged-without-error.md) | 2 | fixed |
 | [tap-step-refuses-ordinary-day](tap-step-refuses-ordinary-day.md) | 2 | fixed |
 | [tap-step-wider-than-band](tap-step-wider-than-band.md) | 2 | fixed |
+| [thin-replica-holds-areas](thin-replica-holds-areas.md) | 2 | fixed |
 | [third-late-delivery-unsaid](third-late-delivery-unsaid.md) | 2 | fixed |
 | [thousands-address-read-as-small](thousands-address-read-as-small.md) | 2 | fixed |
 | [threads-shrink-sets](threads-shrink-sets.md) | 2 | fixed |
@@ -957,6 +976,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
 | [buyer-waits-for-sellers-files](buyer-waits-for-sellers-files.md) | 3 | fixed |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | fixed |
+| [catching-up-replica-denies-plans](catching-up-replica-denies-plans.md) | 3 | fixed |
 | [check-refuses-loose-play](check-refuses-loose-play.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
 | [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | fixed |
@@ -975,6 +995,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [costs-from-spreadsheet-refused](costs-from-spreadsheet-refused.md) | 3 | fixed |
 | [coverage-fell](coverage-fell.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
+| [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | fixed |
 | [curve-bend-stops-curtailment](curve-bend-stops-curtailment.md) | 3 | fixed |
 | [curves-behind-loops-refused](curves-behind-loops-refused.md) | 3 | fixed |
 | [cut-and-override-block-backups](cut-and-override-block-backups.md) | 3 | fixed |
@@ -1046,6 +1067,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
 | [last-tap-refuses-middling-load](last-tap-refuses-middling-load.md) | 3 | fixed |
 | [late-commit-publishes](late-commit-publishes.md) | 3 | a limit |
+| [later-periods-move-first-outputs](later-periods-move-first-outputs.md) | 3 | fixed |
 | [leap-switch-outranks-later-switch](leap-switch-outranks-later-switch.md) | 3 | fixed |
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | fixed |
 | [little-play-refused](little-play-refused.md) | 3 | fixed |
@@ -1092,6 +1114,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [put-cannot-change-network](put-cannot-change-network.md) | 3 | fixed |
 | [python-long-wait-fails](python-long-wait-fails.md) | 3 | fixed |
 | [python-second-silent-replica](python-second-silent-replica.md) | 3 | fixed |
+| [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 3 | fixed |
 | [quick-readings-starve-summary](quick-readings-starve-summary.md) | 3 | fixed |
 | [quoted-row-taken-for-title](quoted-row-taken-for-title.md) | 3 | fixed |
 | [raised-penalties-inflate-savings](raised-penalties-inflate-savings.md) | 3 | fixed |
@@ -1108,6 +1131,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [removed-replica-ousts-wiped](removed-replica-ousts-wiped.md) | 3 | fixed |
 | [removed-replica-shown-following](removed-replica-shown-following.md) | 3 | fixed |
 | [renewing-certificate-raises-alert](renewing-certificate-raises-alert.md) | 3 | fixed |
+| [repeated-ramp-raises-q-alarm](repeated-ramp-raises-q-alarm.md) | 3 | fixed |
 | [repeated-revoke-ends-new-key](repeated-revoke-ends-new-key.md) | 3 | fixed |
 | [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | fixed |
 | [restart-admits-refused-forecast](restart-admits-refused-forecast.md) | 3 | fixed |
@@ -1125,6 +1149,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [second-upgrade-waits](second-upgrade-waits.md) | 3 | fixed |
 | [secure-label-hides-lost-load](secure-label-hides-lost-load.md) | 3 | fixed |
 | [seller-denied-its-statement](seller-denied-its-statement.md) | 3 | fixed |
+| [sent-plan-has-no-limit](sent-plan-has-no-limit.md) | 3 | fixed |
 | [share-over-one-puts-charger-behind](share-over-one-puts-charger-behind.md) | 3 | fixed |
 | [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
 | [skip-ignores-advance](skip-ignores-advance.md) | 3 | fixed |
@@ -1144,6 +1169,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [steady-charge-ages-out](steady-charge-ages-out.md) | 3 | fixed |
 | [steady-value-stops-meter](steady-value-stops-meter.md) | 3 | fixed |
 | [steep-curve-refused-under-error](steep-curve-refused-under-error.md) | 3 | fixed |
+| [steep-curves-stall-search](steep-curves-stall-search.md) | 3 | fixed |
 | [step-before-first-contact-ages-inputs](step-before-first-contact-ages-inputs.md) | 3 | fixed |
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
 | [store-outage-ends-backups-pruning](store-outage-ends-backups-pruning.md) | 3 | fixed |
@@ -1151,6 +1177,7 @@ The open ones come first, and [the README](../../README.md#known-issues) says wh
 | [strained-error-too-large](strained-error-too-large.md) | 3 | fixed |
 | [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | fixed |
 | [stuck-keys-block-empty-replica](stuck-keys-block-empty-replica.md) | 3 | fixed |
+| [study-omits-branches-with-room](study-omits-branches-with-room.md) | 3 | fixed |
 | [submit-limits-not-ignored](submit-limits-not-ignored.md) | 3 | fixed |
 | [successor-reports-overtaken-switch](successor-reports-overtaken-switch.md) | 3 | fixed |
 | [successor-waits-for-unchanged-list](successor-waits-for-unchanged-list.md) | 3 | fixed |
