@@ -78,8 +78,14 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
         let [rest, begun, end] =
             [at_rest(index, period), begun(index, period), end].map(|it| way * store.drain(it));
         // One that the network usually slows may still be traded at its whole power, and must keep up with that.
+        // It gets there in steps, since the network may leave such a baseline little room.
         let whole = -store.drain(-day.devices[store.device].most_draw());
-        (end.min(rest + MOST_PACE * whole) - begun).max(0.0)
+        let most = match period {
+            // The one that is followed must keep its whole set.
+            0 => rest + MOST_PACE * member.power,
+            _ => (rest + MOST_PACE * whole).min(begun + member.power),
+        };
+        (end.min(most) - begun).max(0.0)
     };
     let is_fresh = fleet.begun.is_empty();
     let mut are_open = vec![is_fresh; day.periods];
@@ -221,7 +227,7 @@ fn level(members: &[Member]) -> PerClass {
 }
 
 #[test]
-fn a_store_that_the_network_slows_makes_up_a_trade_at_its_whole_power() {
+fn a_store_that_the_network_slows_still_makes_up_its_arrears() {
     let mut area = grid::Area::parse(&synthetic::area(901, 30)).unwrap();
     let mut battery = area
         .devices
@@ -230,20 +236,21 @@ fn a_store_that_the_network_slows_makes_up_a_trade_at_its_whole_power() {
         .unwrap()
         .clone();
     (battery.energy_max, battery.efficiency) = (4.0 * battery.p_max, 1.0);
-    // They are a period's whole power off level.
+    // Each is 1.1 hours off level, and has begun to make up 0.6 at its usual power.
     let holding = |hours: f64| {
         let mut own = battery.clone();
         (own.id, own.energy) = (hours.to_string(), hours * battery.p_max);
         own
     };
-    area.devices = [1.75, 2.25].map(holding).into();
+    area.devices = [0.9, 3.1].map(holding).into();
     let day = area
         .day(&grid::Conditions::new(area.forecast.start, 48))
         .unwrap();
+    let power = day.devices[1].p_max;
     let fleet = Fleet {
-        begun: vec![vec![0.0; 2]; 24],
+        begun: vec![vec![-0.1 * power, 0.1 * power]; 24],
         ..Fleet::new(&day, vec![0.1; 2])
     };
-    let given: f64 = outputs(&day, &fleet)[..2].iter().map(|it| it[1]).sum();
-    assert!(given > 0.85 * day.devices[1].p_max, "{given}");
+    let given: f64 = outputs(&day, &fleet).iter().map(|it| it[1] / 4.0).sum();
+    assert!(given > 0.8 * power, "{}", given / power);
 }
