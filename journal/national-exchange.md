@@ -14,7 +14,7 @@ The brief's own shape, 380 areas on 40 two-core machines, needs its own cluster:
 
 ## What we expected, and found
 
-[The figures](../docs/figures/many-machines.md) are of these runs. The first was `599ed1f` with only `spread` and the scheduler's fetching changed, and took 46 to 56 s.
+[The figures](#the-figures) are of these runs. The first was `599ed1f` with only `spread` and the scheduler's fetching changed, and took 46 to 56 s.
 
 - **We expected the scheduler's intake to limit a storm.** It doesn't: every summary was prepared within about 0.1 s of the last one's arrival. In a calm cycle, where all come within 8 s, it lagged by 0.7 to 4.5 s.
   That is with fetching and preparing overlapped, which was not timed alone. So the 8 to 14 s of 1,520 areas were not reproduced, and their cause stays unconfirmed.
@@ -51,3 +51,22 @@ Publishing moves 24 MB twice in a row, at the 100 MB/s that we measured between 
 - A list of one area's versions searches the whole fleet's records: 50 ms of CPU after four cycles.
 - A calm cycle's summaries queue at the registry for up to 4 s, and its first ones delay the last cycle's last results.
 - On one overloaded machine, a replay of 3,800 clients had not finished a calm cycle after two minutes. That was before these changes, and was not repeated.
+
+## The figures
+
+Each storm updates 3,000 areas and the schedulers' forecast. These gates wait for every full summary.
+
+| | required; goal | `143deba`, two storms | shortly before it, three | `599ed1f` on other machines, three |
+| --- | --- | --- | --- | --- |
+| update to the last saved result | 60; 20 | 43.4, 49.6 | 40.2 to 46.0 | 46.4 to 55.9 |
+| update to saved: p50 | | 10.2, 11.3 | 10.5 to 11.9 | 11.2 to 12.7 |
+| the same: max | | 23.6, 32.4 | 19.3 to 28.8 | 26.0 to 37.0 |
+| gate to published | | 17.4, 14.2 | 11.4 to 17.0 | 14.7 to 19.2 |
+| gate to the last result | | 19.8, 17.2 | 15.6 to 20.8 | 18.8 to 22.4 |
+| the next cycle, with no update | | 28.0 | 32.3 | 31.2 |
+
+**The goal is missed by over a factor of two.** The median machine has saved everything after 14 to 17 s, and the slowest sets the time. Publishing is 2 to 4 s of the time after the gate, and most of the rest is the solve.
+Areas that can't count on the gate to wait make coarse summaries first. One storm of those took 48.6 s.
+
+A replica peaked at 1.4 GB, a scheduler at 9.9 GB and an area at 0.5 GB. The areas' peaks add up to 290 GB.
+Checking and enrolling the fleet takes 20 to 30 s, and `recheck` 2 to 4 s a cycle. On `599ed1f`, `status` took 0.3 s, and the console's overview, an area and a schedule each took under 1 s to serve.
