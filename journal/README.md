@@ -92,6 +92,11 @@ The [docs](../README.md) describe the present.
 | | [after-the-gate](after-the-gate.md) | Where the time from publication to the last result goes |
 | | [next-cycle](next-cycle.md) | What is kept when the window moves on |
 | | [calm-summary](calm-summary.md) | Working out only what a cycle has changed |
+| | [end-charge-debt](end-charge-debt.md) | The end charge as a debt |
+| | [levelling](levelling.md) | A levelling that nobody follows |
+| | [proofs-after-a-restart](proofs-after-a-restart.md) | Proofs that outlast a restart |
+| | [quick-verification](quick-verification.md) | Verifying only what has changed |
+| | [around-the-summary](around-the-summary.md) | A calm cycle, around the summary |
 | | [early-gates](early-gates.md) | When to make a coarse summary |
 | | [turns](turns.md) | Many areas on one machine |
 | | [ties](ties.md) | Ties that switch while an area isn't listening |

@@ -11,9 +11,11 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 
 | bug | rank | state |
 | --- | --- | --- |
+| [unused-row-races-gateways-death](unused-row-races-gateways-death.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
 | [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 3 | open |
+| [calm-savings-drift](calm-savings-drift.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
@@ -21,6 +23,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
+| [restart-proves-all-at-scale](restart-proves-all-at-scale.md) | 3 | open |
 | [room-omits-unused-energy](room-omits-unused-energy.md) | 3 | open |
 | [study-differs-from-published](study-differs-from-published.md) | 3 | open |
 | [thin-leader-delays-gate](thin-leader-delays-gate.md) | 3 | open |
@@ -978,6 +981,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [buyer-waits-for-sellers-files](buyer-waits-for-sellers-files.md) | 3 | fixed |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | fixed |
 | [catching-up-replica-denies-plans](catching-up-replica-denies-plans.md) | 3 | fixed |
+| [check-misses-starting-standby](check-misses-starting-standby.md) | 3 | fixed |
 | [check-refuses-loose-play](check-refuses-loose-play.md) | 3 | fixed |
 | [chp-loses-reactive-power](chp-loses-reactive-power.md) | 3 | fixed |
 | [city-mesh-error-too-large](city-mesh-error-too-large.md) | 3 | fixed |
@@ -1163,6 +1167,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [small-converter-denies-power-flow](small-converter-denies-power-flow.md) | 3 | fixed |
 | [sound-old-backup-called-damaged](sound-old-backup-called-damaged.md) | 3 | fixed |
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
+| [spread-gate-outruns-weather](spread-gate-outruns-weather.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
 | [standby-holds-for-new-tie](standby-holds-for-new-tie.md) | 3 | fixed |
 | [statement-ignores-named-zone](statement-ignores-named-zone.md) | 3 | fixed |

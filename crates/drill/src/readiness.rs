@@ -78,14 +78,17 @@ impl Readiness {
             let Some(area) = self.host.layout.fleet.area(&saved.area) else {
                 continue;
             };
-            let pid = match self.host.process(self.plant.followed(area)) {
+            let process = self.host.process(self.plant.followed(area));
+            let pid = match process {
                 Some(process) => process.lock().await.pid(),
                 None => None,
             };
             let pid = pid.map(|pid| pid.as_raw_pid() as u32);
             let given_at = self.given[area].lock().expect("no holder panics").at;
+            // Another host chose the revisions that it gave, so only the registry can tell if they are in.
+            let is_given_here = given_at.is_some() && process.is_some();
             let seen = self.plant.seen(area).filter(|_| {
-                pid.is_some() || given_at.is_some() || self.host.process(Node::Copy(area)).is_some()
+                pid.is_some() || is_given_here || self.host.process(Node::Copy(area)).is_some()
             });
             let state = match seen.map(|seen| seen.borrow().clone()) {
                 None => by_registry(saved, given_at),

@@ -2,13 +2,16 @@
 
 use std::io;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use disk::RealDisk;
 use documents::{File, Files, Holdings, KEPT};
 use grid::{Area, AreaFiles, Error, Result};
 
 use super::{FORECAST, OUTAGES, SWITCHING, area_files, files_in_force};
+
+/// How long a standby's first start may take, from moving its plain files to hearing that they count.
+const FIRST_START: Duration = Duration::from_secs(10);
 
 /// What is in force, or `None` before the area's first start. Its process may be running.
 pub fn read_in_force(folder: &Path) -> Result<Option<Files>> {
@@ -26,9 +29,26 @@ pub fn read_in_force(folder: &Path) -> Result<Option<Files>> {
         .map_err(|cause| Error::new(&name, "", cause))
 }
 
+/// Whether a first start has taken in plain files.
+fn has_kept_any(folder: &Path) -> bool {
+    folder.join(KEPT).is_dir()
+        && (RealDisk::open(folder).and_then(|it| Holdings::read(&it)))
+            .is_ok_and(|it| it.documents().next().is_some())
+}
+
 pub fn read_files(folder: &Path) -> Result<AreaFiles> {
-    let Some(mut files) = read_in_force(folder)? else {
-        return AreaFiles::read(folder);
+    let began = Instant::now();
+    let mut files = loop {
+        if let Some(files) = read_in_force(folder)? {
+            break files;
+        }
+        match AreaFiles::read(folder) {
+            // Its files are on their way into `kept`, and are in force in neither place.
+            Err(_) if has_kept_any(folder) && began.elapsed() < FIRST_START => {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            plain => return plain,
+        }
     };
     add_plain(
         folder,

@@ -63,10 +63,15 @@ impl Points {
         let mut moved = Vec::new();
         (self.unused).insert(told.gateway.clone(), told.dropped.clone());
         for reading in &told.points {
+            // Another may have said so before the point had a state.
+            let others = (self.unused.iter())
+                .filter(|it| *it.0 != told.gateway && it.1.contains(&reading.id))
+                .map(|it| (it.0.clone(), true));
             let known = self.states.get_mut(&reading.id);
             let Some(point) = known else {
                 if let Some(state) = reading.last {
-                    let point = Point::new(state, &told.gateway);
+                    let mut point = Point::new(state, &told.gateway);
+                    point.unused_by.extend(others);
                     self.states.insert(reading.id.clone(), point);
                     moved.push((reading.id.clone(), false));
                 }
@@ -164,4 +169,44 @@ impl Point {
             meant: None,
         }
     }
+}
+
+#[test]
+fn a_point_outlasts_its_gateway_though_another_left_it_unused_before_it_had_a_state() {
+    use super::{PointKind, PointReading};
+    let (name, now) = ("bus:2-3".into(), Timestamp::UNIX_EPOCH);
+    let id = PointId {
+        kind: PointKind::Breaker,
+        name,
+        address: (1, 10),
+    };
+    let told = |gateway: &str, points, dropped| Switchgear {
+        gateway: gateway.into(),
+        points,
+        dropped,
+        stores: Vec::new(),
+        devices: Vec::new(),
+    };
+    let open = PointReading {
+        id: id.clone(),
+        last: Some(PointState {
+            is_on: false,
+            since: now,
+            confirmed: now,
+        }),
+        is_believed: true,
+    };
+    let reader = told("reader", vec![open], vec![]);
+    let other = told("other", vec![], vec![id.clone()]);
+    let mut points = Points::default();
+    for (told, reader_runs) in [
+        (&other, false),
+        (&reader, true),
+        (&other, true),
+        (&other, false),
+    ] {
+        points.take(told, now);
+        points.disown(told, |_| reader_runs);
+    }
+    assert_eq!(points.read(), [&id]);
 }

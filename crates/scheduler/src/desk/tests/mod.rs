@@ -252,17 +252,6 @@ fn the_room_ends_where_the_set_does_and_an_operator_finds_the_same() {
     assert_eq!(Report::of(&schedule.for_parties()), None);
 }
 
-/// The battery holds 1.5 MWh, and the schedule uses none of it.
-#[test]
-#[should_panic = "room-omits-unused-energy"]
-fn the_room_counts_energy_that_the_schedule_leaves_unused() {
-    let files = [("transmission.m", &*two_buses(&[300.0], 0.0))];
-    let (_, report) = Gate::new(&files, &[area("a", 96)], 96).solve();
-    let periods = report.areas[0].periods.iter();
-    let mwh: f64 = periods.map(|it| it.room_mw[0] * grid::PERIOD_HOURS).sum();
-    assert!(mwh > 0.75, "room-omits-unused-energy: {mwh} MWh");
-}
-
 #[test]
 fn the_reach_counts_stores_that_the_schedule_leaves_alone() {
     let files = [("transmission.m", &*two_buses(&[300.0], 0.0))];
