@@ -15,3 +15,8 @@
 **Figures.** On a machine that was also compiling, at a load of about 90, the scripts took 6 minutes but for one that timed out, and the Rust tests 17 minutes. The registry's model checks and the optimiser's days were a third of those.
 
 With little else running, and the dependencies already built, a whole run took 17 minutes. The build took 3.4, the scripts 6.3, and `cargo test` 13.5. So the run is not halved. `cargo test` runs its 114 programs one after another, and most cores are idle for the last six minutes.
+
+## Two runs of the Rust tests
+
+Two `cargo test` runs share out the test programs, which took CI from about 14 minutes to 9 or 11. But with both beside the scripts, each of two runs on a quiet machine failed two or three scripts, never the same ones.
+Three of those five showed real races. The other two are [leads](leads-untried.md). The second run now starts when the scripts have ended, which gives the scripts the load that they had before. No test was changed.
