@@ -22,5 +22,4 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Sets | Two small random areas with curves were refused though the referee found them feasible, and a third's refusal took 15 s | Seen |
 | Outputs | `devices.csv` lacks the mark `unscheduled` on rows that have it in `now.csv` | Seen |
 | Redispatch | A plant with a `price_up` of −20 and a `price_down` of 20 left the solve `stopped`, 5% above its bound | Seen once |
-| Standby | On a starved machine, `handover-ignores-standbys-refusal` left an area with no outputs after a handover. A sender's 409 had just stopped blocking handovers. The standby may instead have got the cut list before the whole one, which makes that revision invalid at both copies | Seen once. It held in five runs on a quiet machine |
 | Tests | `restored-folder-undoes-delivery` copies a running scheduler's folder, and has no verdict if a temporary file vanishes meanwhile | Seen once |

@@ -45,7 +45,7 @@ A model tester then ran real processes against the manual:
 | A pool of one ran its areas outside any pool. A machine that had been taken out could claim one on old readings, and an old disk answered 200 while it waited | One machine notes its homes too. My wrong guess was that one machine needed none |
 | With 100 ms between machines and a list every second, 8 of 11 handovers made the successor hold for 0.5 to 0.8 s, since the note was ahead of its documents | The note waits up to 1 s for a standby that keeps up. No hold in 3 handovers |
 | A steady feed kept an area from ever being between summaries, so a drain took over 100 s | After 10 s the summary is left to the successor. On a slow link, proofs that change faster than they cross still block it |
-| One 409 made a standby unfit for good | That warning no longer counts |
+| One 409 made a standby unfit for good | [Undone](bugs/old-409-blocks-handover.md) |
 | A named standby on an old disk never got the meter's log | It is sent whenever the standby's is shorter |
 
 A gateway showed invalid outputs for 0.1 to 0.8 s at each handover, as it had for a pair. It now keeps the old copy's last answer within its lease, for as long as that copy's files stand. There was then no invalid sample in two handovers.

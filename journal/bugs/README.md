@@ -22,6 +22,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [link-thins-after-fast-fetch](link-thins-after-fast-fetch.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
+| [old-409-blocks-handover](old-409-blocks-handover.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
 | [restart-proves-all-at-scale](restart-proves-all-at-scale.md) | 3 | open |
 | [room-omits-unused-energy](room-omits-unused-energy.md) | 3 | open |

@@ -81,10 +81,8 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
             "a gate is near, or its schedule has yet to be verified"
         );
         let has_summary = ours.saved_in == Some(view.cycle.number);
-        // Under a steady feed, it may never be between two summaries for long enough.
-        let has_waited = Instant::now() + limit / 2 > deadline;
         ensure!(
-            has_summary || ours.trouble.is_some() || has_waited,
+            has_summary || ours.trouble.is_some(),
             "this machine's copy is at work on its summary"
         );
         let is_current =

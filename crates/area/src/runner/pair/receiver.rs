@@ -11,7 +11,7 @@ use serde::Serialize;
 use station::inputs::AGEING;
 use station::record::Entry;
 use station::state::Event;
-use station::status::{FALLBACK, REVISIONS, STANDBY};
+use station::status::{FALLBACK, STANDBY};
 
 use super::messages::{CopyStatus, Origin, Receipt, Request, Role, Update};
 use super::sender::ALARM_AFTER;
@@ -128,9 +128,7 @@ impl StationRunner {
     }
 
     fn copy_status(&self, pair: &Pair) -> CopyStatus {
-        let (mut status, role) = (self.status.borrow().clone(), *pair.role.borrow());
-        // That is a sender's mistake, and makes neither copy less fit to run the area.
-        status.warnings.remove(REVISIONS);
+        let (status, role) = (self.status.borrow().clone(), *pair.role.borrow());
         let proved = pair.outbox.borrow().0.proved.as_ref().map(|it| it.digest);
         CopyStatus {
             role,
