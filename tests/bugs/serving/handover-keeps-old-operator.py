@@ -1,4 +1,4 @@
-"""An area is handed to another operator, as `admin enrol` says: "to hand it over, retire it first".
+"""An area is handed to another operator, as `admin enrol` says: "to transfer it, retire it first".
 The old operator's machine is still there. In the control its certificate is also revoked."""
 
 import re

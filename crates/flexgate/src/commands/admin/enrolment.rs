@@ -45,7 +45,7 @@ pub enum Command {
         /// The operator that sent them. An application that names another is refused
         #[arg(long)]
         operator: String,
-        /// The authority's folder. Only a handover to another operator needs it
+        /// The authority's folder. Only a transfer to another operator needs it
         #[arg(long, value_name = "DIR", default_value = "ca")]
         ca: PathBuf,
         #[command(flatten)]
@@ -235,14 +235,14 @@ fn enrol(files: &[PathBuf], operator: &str, ca: &Path, cluster: &Cluster) -> Res
             if let Some(owner) = owner.filter(|it| it.operator != operator) {
                 ensure!(
                     owner.standing == Standing::Retired,
-                    "{file}: {area} belongs to {}; to hand it over, retire it first",
+                    "{file}: {area} belongs to {}; to transfer it, retire it first",
                     owner.operator
                 );
                 check_clock(&client).await?;
-                let authority = Authority::open(ca).context("a handover needs --ca")?;
+                let authority = Authority::open(ca).context("a transfer needs --ca")?;
                 authority.check_trusted_by(&cluster.connection()?.identity)?;
                 // Access goes by the area's name, so its last operator's keys would work again.
-                let note = format!("handed over from {} to {operator}", owner.operator);
+                let note = format!("transferred from {} to {operator}", owner.operator);
                 let identity = Identity::new(Role::Area, &area);
                 sweep(&client, &authority, all_until_now(&identity, &note).await?).await?;
                 println!("every certificate of {identity} is now revoked: sign {operator}'s next, with {}", ca.display());
@@ -261,7 +261,7 @@ fn enrol(files: &[PathBuf], operator: &str, ca: &Path, cluster: &Cluster) -> Res
     })
 }
 
-/// A handover revokes by this machine's date, so a slow one would spare the newest certificates.
+/// A transfer revokes by this machine's date, so a slow one would spare the newest certificates.
 async fn check_clock(client: &Client) -> Result<()> {
     let answers = client.survey(PING_LIMIT).await.0;
     let times = answers
@@ -272,7 +272,7 @@ async fn check_clock(client: &Client) -> Result<()> {
     let lag = earliest.duration_since(protocol::clock::now()).as_secs();
     ensure!(
         lag <= MOST_BEHIND_S,
-        "this machine's clock is {lag} s behind the registry's; set it right before a handover"
+        "this machine's clock is {lag} s behind the registry's; set it right before a transfer"
     );
     Ok(())
 }
