@@ -11,7 +11,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 
 | bug | rank | state |
 | --- | --- | --- |
-| [unused-row-races-gateways-death](unused-row-races-gateways-death.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
 | [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 3 | open |
@@ -508,6 +507,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [unstated-supply-overloads](unstated-supply-overloads.md) | 1 | fixed |
 | [unused-row-ends-wiped-hold](unused-row-ends-wiped-hold.md) | 1 | fixed |
 | [unused-row-erases-others-point](unused-row-erases-others-point.md) | 1 | fixed |
+| [unused-row-races-gateways-death](unused-row-races-gateways-death.md) | 1 | fixed |
 | [unverifiable-period-gets-unbooked-outputs](unverifiable-period-gets-unbooked-outputs.md) | 1 | fixed |
 | [unwritable-outputs-go-unbooked](unwritable-outputs-go-unbooked.md) | 1 | fixed |
 | [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed |

@@ -55,6 +55,7 @@ struct Round {
 
 pub struct Courier {
     pub gateway: String,
+    pub former: Vec<String>,
     pub gauges: Vec<Gauge>,
     pub dropped: Vec<PointId>,
     pub devices: Vec<DevicePoint>,
@@ -76,6 +77,7 @@ impl Courier {
     pub fn new(gateway: &str, gauges: Vec<Gauge>, rules: Rules, config: &Config) -> Self {
         Self {
             gateway: gateway.into(),
+            former: Vec::new(),
             gauges,
             dropped: Vec::new(),
             unconfirmed: Vec::new(),
@@ -263,6 +265,7 @@ impl Courier {
         };
         Switchgear {
             gateway: self.gateway.clone(),
+            former: self.former.clone(),
             points: self.of_lot(Lot::Switchgear).filter_map(reading).collect(),
             dropped: self.dropped.clone(),
             devices: self.devices.clone(),

@@ -2,7 +2,8 @@
 //!
 //! An area takes those for a second gateway's, so it must be told if their rows are gone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use disk::{Disk, Format};
 use station::telecontrol::PointId;
@@ -28,9 +29,28 @@ pub fn drop_deleted_points(hub: &mut Hub, disk: &dyn Disk, name: &str) {
         let deleted = readers
             .iter()
             .filter(|(key, reader)| key.0 == area.id && *reader != name);
+        let names = BTreeSet::from_iter(deleted.clone().map(|it| it.1)).into_iter();
+        area.courier.former = names.filter(|it| has_moved(it, name)).cloned().collect();
         (area.courier.dropped).extend(deleted.map(|(key, _)| key.1.clone()));
     }
     if let Err(error) = FORMAT.save(disk, FILE, &readers) {
         tracing::warn!("its points can't be noted: {error}");
     }
+}
+
+/// A copy of a state folder has the same notes, so the old one must be seen to be gone.
+fn has_moved(former: &str, name: &str) -> bool {
+    let names = former.split_once(':').zip(name.split_once(':'));
+    names.is_some_and(|((then, folder), (now, _))| {
+        then == now && Path::new(folder).try_exists().is_ok_and(|it| !it)
+    })
+}
+
+#[test]
+fn only_a_folder_that_is_gone_from_this_machine_has_moved() {
+    let top = tempfile::tempdir().unwrap();
+    let top = top.path().display();
+    assert!(has_moved(&format!("a:{top}/gone"), "a:/new"));
+    assert!(!has_moved(&format!("a:{top}"), "a:/new"));
+    assert!(!has_moved(&format!("b:{top}/gone"), "a:/new"));
 }

@@ -2,6 +2,9 @@
 //!
 //! A point that a gateway vouches for outranks any row. One that none does keeps its last good state,
 //! until a row about the same thing is new since then. If they differ in an unknown order, the area holds.
+//!
+//! So it does if a silent gateway's point is unused by another, and the network depends on it. That
+//! is how a death looks, after which the state counts, and also a move, after which the files do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -48,6 +51,8 @@ struct Outcome {
     in_force: PointStates,
     /// The points that differ from a row, in an unknown order.
     disputed: BTreeSet<PointId>,
+    /// The orphans that the network no longer depends on.
+    replaced: BTreeSet<PointId>,
     /// Why some point leaves the network unknown.
     doubt: Option<String>,
 }
@@ -76,7 +81,7 @@ impl State {
             Some(missed) => points.are_confirmed(told, missed, self.time()),
             None => !moved.is_empty(),
         };
-        points.disown(told, |it| self.point_overlay.heard.contains_key(it));
+        points.disown(told);
         let are_others = self.record.points.read() != points.read()
             || self.record.points.count_unused() != points.count_unused();
         if is_up_to_date || are_others && self.missed_move().is_none() {
@@ -136,6 +141,20 @@ impl State {
         self.note_points(points);
     }
 
+    fn forget_replaced(&mut self) {
+        let replaced = &self.point_overlay.outcome.replaced;
+        let is_current = Arc::ptr_eq(&self.point_overlay.laid, &self.record.points);
+        if replaced.is_empty() || !is_current || self.heard.is_none() {
+            return;
+        }
+        let mut points = Points::clone(&self.record.points);
+        points.states.retain(|id, _| !replaced.contains(id));
+        if self.missed_move().is_none() {
+            points.note_move(self.record.writer, self.time(), self.note_check.note.points);
+        }
+        self.note_points(points);
+    }
+
     fn note_points(&mut self, points: Points) {
         if points != *self.record.points {
             self.note(Entry::Points(points.into()));
@@ -188,6 +207,7 @@ impl State {
         if is_tick {
             self.date_rows();
         }
+        self.forget_replaced();
         let (overlay, now) = (&mut self.point_overlay, self.now.steady);
         let noted = &mut self.note_check.note.points;
         *noted = self.record.points.last_move.max(*noted);
@@ -316,10 +336,78 @@ impl State {
         })
     }
 
+    /// Whether one gateway leaves it unused, and those that read it have fallen silent without an answer.
+    fn is_orphan(&self, point: &Point) -> bool {
+        point.may_be_dropped() && !point.gateways.iter().any(|it| self.hears_gateway(it))
+    }
+
     fn outcome(&self, inputs: &Inputs) -> Outcome {
+        let all = self.record.points.states.iter();
+        let mut outcome = self.outcome_of(inputs, all.clone());
+        let mut without = None;
+        for (id, point) in all.clone().filter(|it| self.is_orphan(it.1)) {
+            let others = all.clone().filter(|it| !self.is_orphan(it.1));
+            let without = without.get_or_insert_with(|| self.outcome_of(inputs, others));
+            if self.is_replaced(inputs, (id, point), [&outcome, without]) {
+                outcome.replaced.insert(id.clone());
+            } else if id.kind != PointKind::Tie {
+                outcome.doubt.get_or_insert(format!(
+                    "{id} last differed from the files. Its gateway is silent, and another leaves it \
+                     unused. Make the point valid, or deliver a row for {:?}",
+                    id.name
+                ));
+            }
+        }
+        outcome
+    }
+
+    /// Whether what an orphan is about stands the same `with` the orphans and `without`.
+    fn is_replaced(
+        &self,
+        inputs: &Inputs,
+        (id, point): (&PointId, &Point),
+        [with, without]: [&Outcome; 2],
+    ) -> bool {
+        let (area, meant, is_on) = (&inputs.area, point.meant.as_ref(), point.state.is_on);
+        let is_closed = |it: &Outcome, row| *it.branches.get(&row).unwrap_or(&area.is_closed(row));
+        match (self.subject(inputs, id, meant), id.kind) {
+            (Ok(it), PointKind::Breaker) => {
+                (it.branch).is_some_and(|it| is_closed(with, it) == is_closed(without, it))
+            }
+            (Ok(_), PointKind::Outage) => {
+                with.outages.contains(&id.name) == without.outages.contains(&id.name)
+            }
+            (Ok(it), PointKind::Tie) => it.row == Some(is_on) || self.gives_way(id, point, it.row),
+            // Its element may have another name now, under which something must speak for it.
+            (Err(_), PointKind::Breaker) => {
+                let row = meant.and_then(|it| Some(area.branches().find(it)? + 1));
+                row.is_none_or(|it| {
+                    without.branches.contains_key(&it)
+                        || area.is_closed(it) == is_on
+                        || inputs.ties.values().any(|tie| *tie == it)
+                })
+            }
+            (Err(_), PointKind::Outage) => {
+                let devices = area.numbered_devices();
+                let row = meant.and_then(|it| Some(devices.find(it)? + 1));
+                let read = without.in_force.get(&id.kind.to_string());
+                let mut named = (read.into_iter().flat_map(|it| it.keys())).chain(&without.outages);
+                !is_on
+                    || row.is_none()
+                    || named.any(|it| devices.row(&it.as_str().into()).ok() == row)
+            }
+            (Err(_), PointKind::Tie) => true,
+        }
+    }
+
+    fn outcome_of<'a>(
+        &self,
+        inputs: &Inputs,
+        points: impl Iterator<Item = (&'a PointId, &'a Point)>,
+    ) -> Outcome {
         let mut outcome = Outcome::default();
         let (mut closed, mut out) = (BTreeMap::new(), BTreeMap::new());
-        for (id, point) in &self.record.points.states {
+        for (id, point) in points {
             let subject = match self.subject(inputs, id, point.meant.as_ref()) {
                 Ok(subject) if !self.gives_way(id, point, subject.row) => subject,
                 // The row speaks in its place, so the thing's other points don't overrule that.

@@ -67,6 +67,9 @@ pub enum Readings {
 pub struct Switchgear {
     /// Tells it from the area's other gateways, and outlasts a restart.
     pub gateway: String,
+    /// Its earlier names, where it can tell that it has moved and is no copy.
+    #[serde(default)]
+    pub former: Vec<String>,
     pub points: Vec<PointReading>,
     /// Those that its points file has, but not as used.
     pub dropped: Vec<PointId>,

@@ -132,9 +132,9 @@ impl Points {
                 && told.points.iter().all(|it| is_confirmed(&it.id))
     }
 
-    /// Takes a gateway's name off the points that it no longer has. Of the others that had such a point,
-    /// only those that are `running` keep it.
-    pub fn disown(&mut self, told: &Switchgear, running: impl Fn(&str) -> bool) {
+    /// Takes a gateway's names off the points that it no longer has. It never takes another's off,
+    /// since nothing tells a dead gateway from one that has moved.
+    pub fn disown(&mut self, told: &Switchgear) {
         let listed = BTreeSet::from_iter(told.points.iter().map(|it| &it.id));
         let unread = Vec::from_iter(told.points.iter().filter(|it| it.last.is_none()));
         for (id, point) in self.states.iter_mut().filter(|it| !listed.contains(it.0)) {
@@ -142,13 +142,12 @@ impl Points {
             let is_awaited = unread.iter().any(|it| {
                 it.id.kind == id.kind && (it.id.name == id.name || it.id.address == id.address)
             });
-            // A gateway that has moved has another name.
+            // Another gateway may since have started where this one was.
             if !is_awaited
-                && (point.gateways.remove(&told.gateway)
-                    || told.dropped.contains(id)
-                        && !*point.unused_by.entry(told.gateway.clone()).or_default())
+                && (point.gateways.remove(&told.gateway) || told.dropped.contains(id))
+                && !*point.unused_by.entry(told.gateway.clone()).or_default()
             {
-                point.gateways.retain(|it| running(it));
+                point.gateways.retain(|it| !told.former.contains(it));
             }
         }
     }
@@ -159,6 +158,11 @@ fn digest(ids: &[&PointId]) -> Digest {
 }
 
 impl Point {
+    /// Whether it has gateways still, but none has spoken since another left it unused.
+    pub fn may_be_dropped(&self) -> bool {
+        !self.gateways.is_empty() && self.unused_by.values().any(|it| !it)
+    }
+
     fn new(state: PointState, gateway: &str) -> Self {
         Self {
             state,
@@ -184,8 +188,7 @@ fn a_point_outlasts_its_gateway_though_another_left_it_unused_before_it_had_a_st
         gateway: gateway.into(),
         points,
         dropped,
-        stores: Vec::new(),
-        devices: Vec::new(),
+        ..Switchgear::default()
     };
     let open = PointReading {
         id: id.clone(),
@@ -199,14 +202,10 @@ fn a_point_outlasts_its_gateway_though_another_left_it_unused_before_it_had_a_st
     let reader = told("reader", vec![open], vec![]);
     let other = told("other", vec![], vec![id.clone()]);
     let mut points = Points::default();
-    for (told, reader_runs) in [
-        (&other, false),
-        (&reader, true),
-        (&other, true),
-        (&other, false),
-    ] {
+    for told in [&other, &reader, &other] {
         points.take(told, now);
-        points.disown(told, |_| reader_runs);
+        points.disown(told);
     }
     assert_eq!(points.read(), [&id]);
+    assert!(!points.states[&id].may_be_dropped());
 }

@@ -44,16 +44,26 @@ impl Rig {
     }
 
     fn tell(&self, gateway: &str, points: &[PointReading]) {
-        let (gateway, points) = (gateway.into(), points.to_vec());
+        self.tell_unused(gateway, points, &[]);
+    }
+
+    fn tell_unused(&self, gateway: &str, points: &[PointReading], unused: &[PointReading]) {
         let told = Switchgear {
-            gateway,
-            points,
-            stores: Vec::new(),
-            devices: Vec::new(),
-            dropped: Vec::new(),
+            gateway: gateway.into(),
+            points: points.to_vec(),
+            dropped: unused.iter().map(|it| it.id.clone()).collect(),
+            ..Switchgear::default()
         };
         self.station.post.send(Event::Points(told.into()));
         self.guard();
+    }
+
+    /// That gateway alone speaks, for longer than another's word holds.
+    fn repeat_unused(&self, gateway: &str, unused: &[PointReading]) {
+        for _ in 0..5 {
+            self.tell_unused(gateway, &[], unused);
+            self.wait(SECOND * 10);
+        }
     }
 
     fn tell_one(&self, kind: PointKind, name: &str, is_on: bool) {
@@ -200,6 +210,88 @@ fn a_removed_point_leaves_no_state_behind_and_bares_no_stale_row() {
 }
 
 #[test]
+fn a_dead_gateways_state_stays_until_it_is_replaced_whenever_another_leaves_it_unused() {
+    for (has_read_too, silent_s) in [(false, 0), (false, 60), (true, 0), (true, 60)] {
+        let mut rig = Rig::with_spurs();
+        let off = [
+            rig.point(PointKind::Breaker, "bus:2-3", 1, false),
+            rig.point(PointKind::Outage, "farm", 2, true),
+        ];
+        rig.tell("dead", &off);
+        rig.tell("other", if has_read_too { &off } else { &[] });
+        rig.wait(SECOND * silent_s);
+        rig.repeat_unused("other", &off);
+        rig.put("switching.csv", "branch,closed\nbus:2-5,0\n");
+        rig.put("outages.csv", "id\n");
+        rig.restart();
+        let cause = rig.digest().expect_err("the states are forgotten");
+        assert!(cause.contains("leaves it unused"), "{cause}");
+        rig.repeat_unused("other", &off);
+        let points = rig.status().points;
+        assert!(!points["breaker"]["bus:2-3"] && points["outage"]["farm"]);
+
+        rig.put("switching.csv", "branch,closed\nbus:2-3,1\n");
+        assert!(rig.digest().unwrap_err().contains("farm"));
+        rig.put("outages.csv", "id\nfarm\n");
+        rig.wait(SECOND);
+        assert_eq!(rig.switched_off(), (vec![], true));
+        rig.put("outages.csv", "id\n");
+        assert_eq!(rig.switched_off(), (vec![], false));
+        assert!(rig.status().points.is_empty());
+    }
+}
+
+#[test]
+fn a_gateway_that_speaks_again_shows_that_an_unused_row_was_not_its_own() {
+    let rig = Rig::with_spurs();
+    let open = [rig.point(PointKind::Breaker, "bus:2-3", 1, false)];
+    rig.tell("reader", &open);
+    rig.repeat_unused("other", &open);
+    assert!(rig.digest().is_err());
+    // It has restarted, and has had no good state since.
+    let unread = PointReading {
+        last: None,
+        is_believed: false,
+        ..open[0].clone()
+    };
+    rig.tell("reader", &[unread]);
+    rig.repeat_unused("other", &open);
+    assert_eq!(rig.switched_off().0, [1]);
+}
+
+#[test]
+fn a_gateway_with_a_new_name_drops_the_points_whose_loss_changes_nothing() {
+    let rig = Rig::with_spurs();
+    let old = [
+        rig.point(PointKind::Breaker, "bus:2-3", 1, true),
+        rig.point(PointKind::Breaker, "bus:2-4", 2, false),
+        rig.point(PointKind::Outage, "farm", 3, false),
+    ];
+    rig.tell("old", &old);
+    let readdressed = [rig.point(PointKind::Breaker, "bus:2-4", 4, false)];
+    for _ in 0..5 {
+        rig.tell_unused("new", &readdressed, &old);
+        rig.wait(SECOND * 10);
+    }
+    assert_eq!(rig.switched_off(), (vec![2], false));
+    rig.tell_unused("new", &[], &old);
+    assert!(rig.status().points.is_empty());
+}
+
+#[test]
+fn an_unused_row_loses_no_opening_of_a_branch_that_has_another_number_now() {
+    let rig = Rig::with_spurs();
+    let open = [rig.point(PointKind::Breaker, "2", 1, false)];
+    rig.tell("dead", &open);
+    rig.put("network.m", &network([4, 3, 5]));
+    rig.repeat_unused("other", &open);
+    assert!(rig.digest().is_err());
+    rig.put("switching.csv", "branch,closed\nbus:2-3,0\n");
+    rig.wait(SECOND);
+    assert_eq!(rig.switched_off().0, [2]);
+}
+
+#[test]
 fn a_point_whose_branch_has_moved_leaves_no_day_until_it_is_renamed() {
     let mut rig = Rig::with_spurs();
     rig.tell_one(PointKind::Breaker, "2", true);
@@ -219,10 +311,8 @@ fn a_move_that_cannot_be_saved_leaves_no_day_and_is_not_acknowledged() {
     let points = vec![rig.point(PointKind::Breaker, "bus:2-3", 1, false)];
     let told = Arc::new(Switchgear {
         gateway: "g".into(),
-        stores: Vec::new(),
-        devices: Vec::new(),
-        dropped: Vec::new(),
         points,
+        ..Switchgear::default()
     });
     let receipt = || rig.station.step(|it| it.receipt(&told));
     rig.station.post.send(Event::Points(told.clone()));
@@ -283,6 +373,8 @@ fn only_a_closing_reports_a_feeder_and_a_contradiction_leaves_no_day() {
     fed_by("b", "a").unwrap();
     assert!(fed_by("a", "b").unwrap_err().contains("tie t is off"));
     assert!(reported().is_empty());
+    rig.repeat_unused("other", &[rig.point(PointKind::Tie, "t", 1, false)]);
+    assert!(fed_by("a", "b").unwrap_err().contains("tie t is off"));
     rig.tell_one(PointKind::Tie, "t", true);
     assert_eq!(reported(), ["a"]);
 }
