@@ -16,6 +16,8 @@ HEAD = "element,row,from,until\n"
 def check():
     x, folder = Exchange(), TOP / "scheduler/input"
     x.begin({"transmission.m": cases.FOUR_BUSES, "outages.csv": HEAD})
+    # The registry may have the files before they have moved, and `cp` fails if one vanishes.
+    x.expect("the move into kept", lambda: list(folder.iterdir()) == [folder / "kept"])
     subprocess.run(["cp", "-a", folder, TOP / "backup"], check=True)
     time.sleep(7)
     if (answer := x.put("scheduler", "outages.csv", HEAD + "branch,1,,\n", 20))[0] != 200:
