@@ -840,6 +840,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md) | 2 | fixed |
 | [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
 | [restore-falls-back-to-old-log](restore-falls-back-to-old-log.md) | 2 | fixed |
+| [restore-forgets-master](restore-forgets-master.md) | 2 | fixed |
 | [restore-locks-out-standby](restore-locks-out-standby.md) | 2 | fixed |
 | [restore-then-revoke-locks-out](restore-then-revoke-locks-out.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed |

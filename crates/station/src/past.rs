@@ -2,13 +2,13 @@
 //!
 //! It is kept beside the key.
 
-use std::sync::Once;
+use std::sync::{Mutex, Once};
 
 use protocol::Memo;
 use serde::{Deserialize, Serialize};
 
 use super::inputs::Switch;
-use super::record::Record;
+use super::record::{Carriers, Record};
 use crate::Config;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -18,12 +18,15 @@ pub struct Past {
     pub has_followed: bool,
     /// The receipts for which 0.5.0 had no place in the input folder, until they are kept as a document.
     pub switches: Vec<Switch>,
+    /// The gateways whose master the plant follows.
+    pub carriers: Carriers,
 }
 
 pub struct PastFile {
     /// A rehearsal has none, since its past is another.
     memo: Option<Memo>,
     followed: Once,
+    carriers: Mutex<Carriers>,
 }
 
 impl PastFile {
@@ -32,6 +35,7 @@ impl PastFile {
         Self {
             memo: registry.map(|it| Memo::new(&it.identity, "past-1")),
             followed: Once::new(),
+            carriers: Mutex::default(),
         }
     }
 
@@ -40,9 +44,15 @@ impl PastFile {
     }
 
     /// It blocks.
-    pub fn note_orders(&self, record: &Record) {
+    pub fn note(&self, record: &Record) {
         if (record.orders.iter()).any(|it| it.is_live && it.schedule.is_some()) {
             (self.followed).call_once(|| self.update(|it| it.has_followed = true));
+        }
+        // A new record has never had any, so it overwrites nothing.
+        let mut noted = self.carriers.lock().expect("no holder panics");
+        if record.carriers > *noted {
+            noted.clone_from(&record.carriers);
+            self.update(|it| it.carriers = noted.clone());
         }
     }
 

@@ -177,7 +177,7 @@ impl StationRunner {
                 let saved = lock(&self.journal).save(&*self.around.disk, entries, &record);
                 self.post
                     .send(Event::Saved(saved.map_err(|it| it.to_string())));
-                self.past.note_orders(&record);
+                self.past.note(&record);
                 // The journal has them, so a failure or a slow disk only leaves the copy to the next.
                 if has_samples && let Ok(_turn) = self.copying_samples.try_lock() {
                     record.samples.save_copy(&**self.kept.disk()).ok();

@@ -191,6 +191,10 @@ impl State {
             record: start.record,
             had_followed: start.past.has_followed,
         };
+        // A going back to the files isn't recalled, since it could outrank a master of the restored history.
+        if !start.past.carriers.is_empty() {
+            state.note_check.note.carriers = start.past.carriers;
+        }
         state.booking.timestamped = start.timestamped.filter(|_| !start.is_behind);
         let edited = state.edited_ties();
         if start.is_behind {

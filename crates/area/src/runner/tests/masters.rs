@@ -78,6 +78,27 @@ async fn the_registry_tells_a_wiped_area_that_it_had_a_master() {
 }
 
 #[tokio::test]
+async fn an_area_knows_of_its_master_after_a_restore_to_before_the_first() {
+    for went_back_to_files in [false, true] {
+        let mut plant = draining([1.0; 2]).await;
+        let mut config = plant.rig.station.config.clone();
+        config.registry.identity = Credentials(plant.rig.folder.path().join("keys"));
+        fs::create_dir(&config.registry.identity.0).unwrap();
+        plant.start_with(&config);
+        plant.study();
+        plant.go_to(0, 1.0);
+        plant.look("g", true, true);
+        plant.look("g", !went_back_to_files, !went_back_to_files);
+        plant.lose_state();
+        plant.restart();
+        plant.read();
+        plant.pass_fallback(1.5).await;
+        plant.go_to(1, 5.0);
+        assert_eq!(plant.has_gap_after(19.0), !went_back_to_files);
+    }
+}
+
+#[tokio::test]
 async fn a_restart_costs_no_gap_if_the_master_stays_or_the_plant_has_gone_back_to_the_files() {
     for stays in [true, false] {
         let mut plant = Plant::under_control().await;
