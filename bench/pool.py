@@ -40,18 +40,21 @@ class Bench:
         sys.path.append(str(ROOT / "tests/bugs"))
         harness = importlib.import_module("harness.pool")
         harness.Pool.STEP_S = harness.Pool.COMMAND_S = 600
+        # Outputs that are over 15 minutes off are the least urgent, and stay so for a whole run.
+        harness.Pool.PERIODS_AHEAD = 3
         free = sorted(os.sched_getaffinity(0))
         own = {f"m{n + 1}": free[n * cores : (n + 1) * cores] for n in range(machines)}
         os.sched_setaffinity(0, free[machines * cores :] or free)
         pinned = {name: ",".join(map(str, it or free)) for name, it in own.items()}
+        self.cpus = {f"cpu{core}" for it in own.values() for core in it or free}
         self.pool: Any = harness.Pool(machines, areas, buses, pinned)
+        print(f"the three commands of enrolment: {self.pool.enrolled_in_s:.0f} s")
         self.storms = count(1)
         began = time.monotonic()
         self.pool.start(*self.pool.machines)
         self.settle()
         print(f"from folders to summaries and standbys: {time.monotonic() - began:.0f} s")
         self.follower: Any = harness.Follower(self.pool)
-        self.gate()
 
     def settle(self) -> None:
         def is_settled() -> bool:
@@ -100,7 +103,9 @@ class Bench:
         """Until the machines have ended what follows a storm or a gate."""
 
         def ticks() -> list[int]:
-            return [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
+            rows = (it.split() for it in Path("/proc/stat").read_text().splitlines())
+            own = [list(map(int, it[1:9])) for it in rows if it[0] in self.cpus]
+            return list(map(sum, zip(*own, strict=True)))
 
         def busy() -> float:
             before = ticks()
@@ -204,10 +209,14 @@ def main() -> None:
     parser = arguments(__doc__, areas=240, buses="500-3000")
     parser.add_argument("--machines", type=int, default=8, help="machines in the pool")
     parser.add_argument("--cores", type=int, default=3, help="cores for each")
+    parser.add_argument("--set-up-only", action="store_true", help="stop once every area runs")
     parser.add_argument("cases", nargs="*", help="of slow_machine, loss and rolling_restart")
     args = parser.parse_args()
     os.environ["FLEXGATE"] = str(Flexgate(args.flexgate).program)
     bench = Bench(args.machines, args.areas, args.buses, args.cores)
+    if args.set_up_only:
+        return
+    bench.gate()
     bench.storm("placed by count")
     bench.balance()
     for case in args.cases or ["slow_machine", "loss", "rolling_restart"]:

@@ -67,10 +67,12 @@ class Follower:
 class Pool(Registry):
     """`cores` gives each machine's, as `taskset` takes them. A `spare` has a folder, but isn't listed."""
 
+    # The first schedule is for the next period, as a live exchange's is.
+    PERIODS_AHEAD = 1
+
     def __init__(self, machines, areas, buses="40-60", cores=None, spares=0, generate=()):
         self.fleet, self.cores, self.revisions = TOP / "fleet", cores or {}, itertools.count(1)
-        # Outputs for the next period are urgent, as those of a live exchange are.
-        self.first = (int(time.time()) // PERIOD_S + 1) * PERIOD_S
+        self.first = (int(time.time()) // PERIOD_S + self.PERIODS_AHEAD) * PERIOD_S
         self.machines = [f"m{n}" for n in range(1, machines + spares + 1)]
         self.doors = {it: free_port() for it in self.machines}
         super().__init__(["--start", iso(self.first)])
@@ -118,11 +120,13 @@ class Pool(Registry):
             for file, text in files.items():
                 (own / file).write_text(text)
         sha256 = lambda *words: ["--sha256", self.flexgate("admin", *words).stdout.split()[-1]]
+        began = time.monotonic()
         sent = sha256("bundle", folder, "--out", "bundle.toml")
         signed = sha256(
             "enrol-bundle", "bundle.toml", "--operator=op01", "--out=signed.toml", *sent
         )
         self.flexgate("admin", "accept-bundle", "signed.toml", folder, *signed)
+        self.enrolled_in_s = time.monotonic() - began
 
     # The machines.
 

@@ -247,6 +247,11 @@ impl Execution {
         self.doubt.is_some() || self.orders.schedule.is_some() && !self.is_on_schedule()
     }
 
+    /// Whether an earlier process left outputs that no search has judged yet.
+    pub fn is_inherited(&self) -> bool {
+        self.inherited.is_some()
+    }
+
     /// Ends any search for later periods that would never be written: those of replaced input, or of a replaced schedule.
     pub fn end_outdated_searches(&mut self, is_newest: bool) {
         let is_current =

@@ -283,8 +283,9 @@ impl State {
 
     /// Call once the files have every decision, since each moves the stores of the periods after it.
     ///
-    /// Only a near period that lacks right outputs goes before summaries. Other searches queue among them,
-    /// one at a time, and those for later periods after them all. So no stream of input can keep an area on these cores from its summary.
+    /// A period that lacks right outputs goes before summaries only if it is near, or until a start or a takeover
+    /// has judged those that it found. Other searches queue among them, one at a time, and those for later periods
+    /// after them all. So no stream of input can keep an area on these cores from its summary.
     pub(super) fn start_searches(&mut self) {
         let mut executions = take(&mut self.steering.executions);
         let mut unordered = self.steering.unordered.take();
@@ -300,7 +301,8 @@ impl State {
             else {
                 continue;
             };
-            let is_urgent = execution.is_pressing() && self.is_near(&execution.orders);
+            let is_near = self.is_near(&execution.orders);
+            let is_urgent = execution.is_pressing() && (is_near || execution.is_inherited());
             if is_urgent || !std::mem::replace(&mut is_queued, true) {
                 let (rest, number) = (
                     self.rest_of(case, execution.orders.is_live),
@@ -310,7 +312,8 @@ impl State {
                     execution.search(rest, number, is_urgent, is_newest, self.now.steady)
                 {
                     let urgency = match (is_urgent, search.is_whole) {
-                        (true, _) => Urgency::Verification,
+                        (true, _) if is_near => Urgency::Verification,
+                        (true, _) => Urgency::Errand,
                         (false, false) => Urgency::Refinement,
                         (false, true) => Urgency::Outlook,
                     };

@@ -119,6 +119,34 @@ async fn far_periods_are_withdrawn_together_and_searched_for_one_at_a_time_among
 }
 
 #[tokio::test]
+async fn a_start_confirms_far_periods_before_the_summaries_but_only_once() {
+    let mut plant = Plant::new([2.0; 2], [0.0; 2]);
+    for _ in 0..3 {
+        plant.pass_fallback(1.0).await;
+    }
+    plant.start();
+    plant.rig.hold_up_searches();
+    plant.study();
+    plant.rig.guard();
+    let searches = plant.rig.held_up_searches();
+    let urgencies = |jobs: &[Job]| Vec::from_iter(kinds(jobs).into_iter().map(|it| it.1));
+    assert_eq!(
+        urgencies(&searches),
+        [Urgency::Verification, Urgency::Errand, Urgency::Errand]
+    );
+    assert_eq!(plant.rig.finish(searches), None);
+
+    plant.rig.hold_up_searches();
+    plant.load = (0..3).map(|it| (it, 2.2)).collect();
+    plant.forecast(-1);
+    plant.rig.guard();
+    assert_eq!(
+        urgencies(&plant.rig.held_up_searches()),
+        [Urgency::Verification, Urgency::Refinement]
+    );
+}
+
+#[tokio::test]
 async fn a_result_and_the_next_summary_wait_for_no_far_period() {
     let mut plant = six_periods_made_wrong().await;
     let near = plant.rig.held_up_searches().into_iter().take(1);
