@@ -19,4 +19,4 @@ With little else running, and the dependencies already built, a whole run took 1
 ## Two runs of the Rust tests
 
 Two `cargo test` runs share out the test programs, which took CI from about 14 minutes to 9 or 11. But with both beside the scripts, each of two runs on a quiet machine failed two or three scripts, never the same ones.
-Three of those five showed real races. One came from [a fix that was then undone](bugs/old-409-blocks-handover.md), and one is [a lead](leads-untried.md). The second run now starts when the scripts have ended, which gives the scripts the load that they had before. No test was changed.
+Three of those five showed real races. One was [the script's own race](pool.md#a-handover-that-seemed-to-lose-the-outputs), and one is [a lead](leads-untried.md). The second run now starts when the scripts have ended, which gives the scripts the load that they had before. No test was changed.

@@ -38,17 +38,27 @@ A standby now vouches only to the copy that named it.
 Three of its first 200 seeds failed by the checker's own fault: it read the disks before a call and the answers after it, and let time skip before the plant had looked. With only the checker mended, those seeds hold on the same code.
 Its random faults then caught none of three planted bugs in 16 seeds each. So it now also demands that every named machine has each document that got 200, and ends with a scripted ambush.
 
-A model tester then ran real processes against the manual:
+A model tester then ran real processes against the manual. Its worst find was [that a removed machine could claim an area](bugs/removed-machine-claims-lone-area.md): my wrong guess was that one machine needed no homes.
+It also found [holds at handovers](bugs/note-ahead-holds-successor.md), [a meter's log that wasn't sent](bugs/restored-standby-lacks-meter-log.md), [litter in tar files](bugs/tar-litter-costs-area.md),
+and handovers that [a 409](bugs/old-409-blocks-handover.md), [a busy feed](bugs/busy-feed-blocks-handover.md) or [a slow link](bugs/slow-link-blocks-handover.md) blocked. The last is open. [A gateway's outputs](bugs/gateway-invalid-at-handover.md) no longer turn invalid at a handover.
 
-| it found | now |
-| --- | --- |
-| A pool of one ran its areas outside any pool. A machine that had been taken out could claim one on old readings, and an old disk answered 200 while it waited | One machine notes its homes too. My wrong guess was that one machine needed none |
-| With 100 ms between machines and a list every second, 8 of 11 handovers made the successor hold for 0.5 to 0.8 s, since the note was ahead of its documents | The note waits up to 1 s for a standby that keeps up. No hold in 3 handovers |
-| A steady feed kept an area from ever being between summaries, so a drain took over 100 s | After 10 s the summary is left to the successor. On a slow link, proofs that change faster than they cross still block it |
-| One 409 made a standby unfit for good | [Undone](bugs/old-409-blocks-handover.md) |
-| A named standby on an old disk never got the meter's log | It is sent whenever the standby's is shorter |
+## A handover that seemed to lose the outputs
 
-A gateway showed invalid outputs for 0.1 to 0.8 s at each handover, as it had for a pair. It now keeps the old copy's last answer within its lease, for as long as that copy's files stand. There was then no invalid sample in two handovers.
+Just after the first fixes for the 409 and the busy feed, `handover-ignores-standbys-refusal` failed in two of three CI runs: the successor had no outputs, and a line was at 150%. We blamed the fixes, and undid them. That was wrong.
+
+The script gave the active copy a list, slept for 1 s, and gave the standby a cut list of the same revision. On a starved machine the cut one got there first, so each copy kept other bytes.
+That revision then counts as invalid at both, as [the manual](../docs/standby.md#delivering-to-a-pair) says, and the area held **before the handover began**. We had guessed this, and dismissed it because an invalid list gets 422. But a disputed one gets 409, which is what the script expected.
+
+| the script, on four cores | with the two fixes | without |
+| --- | --- | --- |
+| Twelve at once, beside 8 busy loops | 12 held | |
+| Twelve at once, beside 300 busy loops | 2 failed as in CI, both with the dispute's 409. The other 10 got no 409 in time | |
+| The active copy is paused for 1.5 s as its list comes | 3 of 3 failed as in CI | 3 of 3 failed as in CI |
+| Both copies are paused at random for two thirds of the time, and the cut list follows the whole one's 200 | 12 held | |
+
+CI's own logs were gone, so it isn't proved that those two runs had the dispute.
+We left the hold as it is. The standby's sender may have had a 202 for a newer list, and to let the accepted bytes stand would drop that unseen.
+The script now waits for the whole list's 200. It also demands that the handover succeeds, which it didn't before. A second model read the change, and judged the old script wrong and the new one stricter.
 
 ## Placement by cost
 

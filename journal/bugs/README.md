@@ -13,7 +13,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | --- | --- | --- |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
-| [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 3 | open |
 | [calm-savings-drift](calm-savings-drift.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 3 | open |
@@ -21,10 +20,10 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [link-thins-after-fast-fetch](link-thins-after-fast-fetch.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
-| [old-409-blocks-handover](old-409-blocks-handover.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
 | [restart-proves-all-at-scale](restart-proves-all-at-scale.md) | 3 | open |
 | [room-omits-unused-energy](room-omits-unused-energy.md) | 3 | open |
+| [slow-link-blocks-handover](slow-link-blocks-handover.md) | 3 | open |
 | [study-differs-from-published](study-differs-from-published.md) | 3 | open |
 | [thin-leader-delays-gate](thin-leader-delays-gate.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
@@ -330,6 +329,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [rehearsal-strands-all-clients](rehearsal-strands-all-clients.md) | 1 | fixed |
 | [reimport-misleads-old-area](reimport-misleads-old-area.md) | 1 | fixed |
 | [removal-undoes-later-delivery](removal-undoes-later-delivery.md) | 1 | fixed |
+| [removed-machine-claims-lone-area](removed-machine-claims-lone-area.md) | 1 | fixed |
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
 | [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed |
 | [renamed-draft-taken-for-cut](renamed-draft-taken-for-cut.md) | 1 | fixed |
@@ -845,6 +845,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [restore-then-revoke-locks-out](restore-then-revoke-locks-out.md) | 2 | fixed |
 | [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed |
 | [restored-folder-undoes-delivery](restored-folder-undoes-delivery.md) | 2 | fixed |
+| [restored-standby-lacks-meter-log](restored-standby-lacks-meter-log.md) | 2 | fixed |
 | [resumed-solve-keeps-old-limits](resumed-solve-keeps-old-limits.md) | 2 | fixed |
 | [retired-gateway-holds-restored-pair](retired-gateway-holds-restored-pair.md) | 2 | fixed |
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
@@ -980,6 +981,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [autumn-hour-stops-meter](autumn-hour-stops-meter.md) | 3 | fixed |
 | [backlog-keeps-new-proofs-from-store](backlog-keeps-new-proofs-from-store.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
+| [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 3 | fixed |
 | [buyer-waits-for-sellers-files](buyer-waits-for-sellers-files.md) | 3 | fixed |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | fixed |
 | [catching-up-replica-denies-plans](catching-up-replica-denies-plans.md) | 3 | fixed |
@@ -1045,6 +1047,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [force-join-one](force-join-one.md) | 3 | fixed |
 | [future-reading-acknowledged](future-reading-acknowledged.md) | 3 | fixed |
 | [gate-ignores-mended-area](gate-ignores-mended-area.md) | 3 | fixed |
+| [gateway-invalid-at-handover](gateway-invalid-at-handover.md) | 3 | fixed |
 | [half-cents-round-both-ways](half-cents-round-both-ways.md) | 3 | fixed |
 | [handover-fails-after-move](handover-fails-after-move.md) | 3 | fixed |
 | [handover-ignores-standbys-refusal](handover-ignores-standbys-refusal.md) | 3 | fixed |
@@ -1099,6 +1102,8 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [newer-network-fakes-missed-input](newer-network-fakes-missed-input.md) | 3 | fixed |
 | [no-holes-end-pruning](no-holes-end-pruning.md) | 3 | fixed |
 | [no-tube-shrinks-every-witness](no-tube-shrinks-every-witness.md) | 3 | fixed |
+| [note-ahead-holds-successor](note-ahead-holds-successor.md) | 3 | fixed |
+| [old-409-blocks-handover](old-409-blocks-handover.md) | 3 | fixed |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | fixed |
 | [old-chp-newer-forecast-refused](old-chp-newer-forecast-refused.md) | 3 | fixed |
 | [old-count-silences-live-area](old-count-silences-live-area.md) | 3 | fixed |
@@ -1191,6 +1196,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [successor-waits-for-unchanged-list](successor-waits-for-unchanged-list.md) | 3 | fixed |
 | [survivor-stops-restored](survivor-stops-restored.md) | 3 | fixed |
 | [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | fixed |
+| [tar-litter-costs-area](tar-litter-costs-area.md) | 3 | fixed |
 | [tight-play-gets-only-coarse](tight-play-gets-only-coarse.md) | 3 | fixed |
 | [title-with-number-refused](title-with-number-refused.md) | 3 | fixed |
 | [tools-ignore-live-lists](tools-ignore-live-lists.md) | 3 | fixed |

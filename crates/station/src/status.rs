@@ -32,6 +32,8 @@ pub const REVISIONS: &str = "revisions";
 pub const STANDBY: &str = ledger::AreaStatus::STANDBY;
 /// A second copy waits, and has no link to this one.
 pub const TWIN: &str = ledger::AreaStatus::TWIN;
+/// The faults of a sender or of the plant, which make neither copy less fit to run the area.
+const OF_OTHERS: [&str; 3] = [REVISIONS, CONTRADICTED, PLANT];
 
 /// By signal and name: whether it is on.
 pub type PointStates = BTreeMap<String, BTreeMap<String, bool>>;
@@ -221,10 +223,8 @@ impl Status {
 
     /// The most pressing thing that needs an operator, if any does.
     pub fn trouble(&self) -> Option<String> {
-        let of_plant = [CONTRADICTED, PLANT]
-            .into_iter()
-            .find_map(|it| self.warnings.get(it));
-        self.own_trouble().or(of_plant.cloned())
+        let of_others = OF_OTHERS.into_iter().find_map(|it| self.warnings.get(it));
+        self.own_trouble().or(of_others.cloned())
     }
 
     /// The same, of what another copy might be free of.
@@ -238,7 +238,7 @@ impl Status {
             .or(refused)
             // Files that lack a limit are for the exchange to judge, and may stay so for good.
             .or((self.alarms().into_iter())
-                .find_map(|it| (![GENEROUS, CONTRADICTED].contains(&&*it.0)).then_some(it.1)))
+                .find_map(|it| (it.0 != GENEROUS && !OF_OTHERS.contains(&&*it.0)).then_some(it.1)))
             .or(waiting)
             .or(self.warnings.get(CUT_OFF).cloned())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use documents::{Answer, Holdings, Id, Kept, Numbering};
+use documents::{Answer, Holdings, Id, Kept, Name, Numbering};
 use planted::Bug;
 use station::inputs::{METER, is_noted};
 use station::state::{Homes, Note, State, TICK};
@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::messages::{Request, Role, Stock};
-use super::{Pair, Place};
+use super::{Pair, Place, RECENT};
 use crate::runner::{StationRunner, lock};
 
 /// How long the active copy waits for the other and for the registry.
@@ -64,6 +64,11 @@ impl StationRunner {
             if let Some(own) = own.filter(|it| is_wished || *it != noted) {
                 if let Some(pair) = self.pair.as_ref().filter(|_| own.cited() != noted.cited()) {
                     pair.await_sharing(&self.kept.holdings()).await;
+                    let cited = own
+                        .cited()
+                        .iter()
+                        .map(|it| Name::new(&it.file, it.revision));
+                    *lock(&pair.noted) = cited.collect();
                 }
                 *lock(&note_requests.sent) = (wished, own.homes.clone());
                 return own.encode();
@@ -177,14 +182,30 @@ impl StationRunner {
 }
 
 impl Pair {
-    /// A successor holds while it lacks a noted document. A pool hands areas over at any time, so it
-    /// lets a standby that keeps up have each document first.
+    pub fn expect_handover(&self) {
+        *lock(&self.looked_at) = Some(Instant::now());
+    }
+
+    /// A successor holds while it lacks a noted document, so during a handover the standby has each one
+    /// first. A pool may begin a handover at any time, so there that goes for any standby that keeps up.
     async fn await_sharing(&self, own: &Holdings) {
-        if self.place.is_some() && self.is_in_step() {
+        let is_handing_over = lock(&self.looked_at).is_some_and(|it| it.elapsed() < RECENT);
+        if is_handing_over || self.place.is_some() && self.is_in_step() {
             let mut heard = self.heard.subscribe();
             let has_all = |it: &Stock| own.documents().all(|own| it.has_had(&own.id));
             _ = timeout(TICK, heard.wait_for(|it| it.iter().all(has_all))).await;
         }
+    }
+
+    /// Why a successor would hold, if the note has gone ahead of the standby all the same.
+    pub fn lack_of_noted(&self, own: &Holdings) -> Option<String> {
+        let (noted, heard) = (lock(&self.noted).clone(), self.heard.borrow().clone()?);
+        let is_lacking = |cited: &Name| {
+            let is_met = |it: &Id| it.name.file == cited.file && it.name.revision >= cited.revision;
+            own.documents().any(|it| is_met(&it.id)) && !heard.inventory.held.keys().any(is_met)
+        };
+        let name = noted.into_iter().find(is_lacking)?;
+        Some(format!("the copy at {} lacks {name}", self.address()))
     }
 
     /// It asks afresh, since the other copy may have lost its disk since it last spoke.

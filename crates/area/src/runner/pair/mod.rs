@@ -70,6 +70,10 @@ pub struct Pair {
     /// When this copy last gave way by itself. Two that are both unfit must not take turns fast.
     gave_way_at: Mutex<Option<Instant>>,
     pub was_given_way: Notify,
+    /// When a handover last looked at this copy.
+    looked_at: Mutex<Option<Instant>>,
+    /// The documents that this copy's last note cites.
+    noted: Mutex<Vec<documents::Name>>,
     /// The record, and the entries since the last update, unless those have been given up.
     outbox: watch::Sender<(Record, Option<Vec<Entry>>)>,
     /// Change when there may be more to ship.
@@ -115,6 +119,8 @@ impl Pair {
             keeps: Mutex::default(),
             gave_way_at: Mutex::default(),
             was_given_way: Notify::new(),
+            looked_at: Mutex::default(),
+            noted: Mutex::default(),
             outbox: watch::Sender::new((record.clone(), None)),
             proofs: watch::Sender::default(),
             archive: watch::Sender::default(),

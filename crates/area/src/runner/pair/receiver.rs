@@ -56,6 +56,7 @@ impl StationRunner {
         match request {
             Request::Ask => encode(Ok(self.copy_status(&pair))),
             Request::Look => {
+                pair.expect_handover();
                 self.catch_up(&pair).await;
                 encode(Ok(self.copy_status(&pair)))
             }
@@ -139,7 +140,7 @@ impl StationRunner {
                 && pair.has_answer_within(RECENT),
             freshness: pair.freshness(),
             time: self.horizon.borrow().clock.time(self.now()),
-            lag: pair.lag(MOMENT),
+            lag: (pair.lag(MOMENT)).or_else(|| pair.lack_of_noted(&self.kept.holdings())),
             named: status.incarnation,
             saved_in: status.saved.as_ref().map(|it| it.cycle),
             proved: proved.filter(|it| pair.check_waiting().is_err() || lock(&pair.stock).has(*it)),

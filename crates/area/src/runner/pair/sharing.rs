@@ -239,6 +239,10 @@ impl StationRunner {
             self.fault(OTHERS, None);
         }
         saved?;
+        let is_news = |id: &&Id| own.is_accepted(id) && !before.is_accepted(id);
+        (stock.inventory.held.keys().filter(is_news))
+            .filter(|id| !own.is_passed(&id.name))
+            .for_each(|id| self.inlet().end_alarm(&id.name.file));
         let replaced = self.kept.replaced().await.unwrap_or_default();
         *lock(&pair.replaced) = first::unsettled(&own, replaced);
         if own != before {

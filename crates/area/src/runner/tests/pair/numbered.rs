@@ -255,6 +255,53 @@ async fn a_document_gets_200_at_either_copy_only_once_both_have_it_and_it_is_not
 }
 
 #[tokio::test]
+async fn a_handover_neither_notes_a_document_ahead_of_the_standby_nor_passes_over_one_that_was() {
+    let copies = Copies::in_step("id").await;
+    let station = &copies.active.station;
+    let pair = station.pair.as_ref().unwrap();
+    let lack = || pair.lack_of_noted(&station.kept.holdings());
+    copies.active.put(OUTAGES, FARM_IS_OUT);
+    let noted = station.next_inputs(&[]).await;
+    assert_eq!(lack().unwrap(), "the copy at b lacks outages@2.csv");
+    copies.ship().await;
+    assert_eq!(lack(), None);
+
+    copies.active.put(OUTAGES, "id");
+    let began = tokio::time::Instant::now();
+    pair.expect_handover();
+    station.next_inputs(&noted).await;
+    assert!(began.elapsed() >= state::TICK);
+}
+
+/// `old-409-blocks-handover`
+#[tokio::test]
+async fn a_409_leaves_a_standby_fit_and_its_alarm_ends_with_the_next_document_at_either_copy() {
+    let copies = Copies::in_step("id").await;
+    let (standby, troubles) = (&copies.standby, copies.standby.station.inlet().troubles());
+    let conflict = answer(&copies, standby, "outages@1.csv", FARM_IS_OUT, true).await;
+    assert_eq!(conflict.code(), 409);
+    let warn = async {
+        let mut status = standby.station.status.subscribe();
+        let is_raised = |it: &Status| it.warnings.contains_key(station::status::REVISIONS);
+        drop(status.wait_for(is_raised).await);
+    };
+    tokio::select! {
+        never = standby.station.keep_taking_in() => match never {},
+        () = copies.run(warn) => {}
+    }
+    assert!(standby.status().trouble().is_some());
+    assert_eq!(standby.status().own_trouble(), None);
+
+    copies.active.put("charge.csv", CHARGE);
+    copies.ship().await;
+    assert!(troubles.borrow().alarms.contains_key(OUTAGES));
+    copies.active.put(OUTAGES, FARM_IS_OUT);
+    copies
+        .ship_until(|_| troubles.borrow().alarms.is_empty())
+        .await;
+}
+
+#[tokio::test]
 async fn a_plain_name_is_numbered_above_a_noted_revision_that_the_copy_lacks() {
     let copies = Copies::in_step("id").await;
     copies.active.put_as("outages@5.csv", FARM_IS_OUT);
