@@ -1203,6 +1203,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [trial-spares-stop-live](trial-spares-stop-live.md) | 3 | fixed |
 | [twins-count-as-a-loop](twins-count-as-a-loop.md) | 3 | fixed |
 | [twins-take-turns](twins-take-turns.md) | 3 | fixed |
+| [two-readings-idle-store](two-readings-idle-store.md) | 3 | fixed |
 | [tx-outage-letter-case](tx-outage-letter-case.md) | 3 | fixed |
 | [unanswered-start-idles-batteries](unanswered-start-idles-batteries.md) | 3 | fixed |
 | [unrated-substation-refused](unrated-substation-refused.md) | 3 | fixed |

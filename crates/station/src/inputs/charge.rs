@@ -278,14 +278,20 @@ impl Rows {
                 rows.others.insert(row.text("id").into());
                 continue;
             };
-            let mut reading = row.time("time").and_then(|time| {
+            let reading = row.time("time").and_then(|time| {
                 let state = rows.within_range(row, row.number("mwh")?, store);
                 Ok((time, state.inspect_err(|it| out_of_range.push(it.clone()))?))
             });
-            if rows.by_store.contains_key(&store.id) {
-                reading = Err(row.error("it repeats an earlier row"));
-            }
-            (rows.by_store).insert(store.id.clone(), reading.map_err(|it| it.to_string()));
+            let reading = match (rows.by_store.remove(&store.id), reading) {
+                (Some(Ok(other)), Ok(own)) if own.0 == other.0 => {
+                    Err(row.error("it repeats an earlier row").to_string())
+                }
+                (Some(Ok(other)), Ok(own)) if own.0 < other.0 => Ok(other),
+                // A bad row may be the latest.
+                (Some(Err(cause)), _) => Err(cause),
+                (_, own) => own.map_err(|it| it.to_string()),
+            };
+            rows.by_store.insert(store.id.clone(), reading);
         }
         // The file is then in other units, and its rows that are in range are wrong too.
         if out_of_range.len() > (table.rows().len() / 2).max(1) {

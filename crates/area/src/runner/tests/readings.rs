@@ -59,6 +59,9 @@ async fn one_battery_with_a_bad_reading_stays_idle_and_the_rest_are_certified() 
         "2072-06-01T11:55:00Z,barn,1",
         "2027-06-01T09:00:00Z,barn,1",
         "noon,barn,1",
+        "2027-06-01T11:55:00Z,barn,1\n2027-06-01T11:55:00Z,barn,2",
+        "2027-06-01T11:55:00Z,barn,\n2027-06-01T11:50:00Z,barn,2",
+        "2027-06-01T11:50:00Z,barn,2\n2027-06-01T11:55:00Z,barn,",
     ];
     for row in rows {
         let rig = larger(row);
@@ -72,6 +75,20 @@ async fn one_battery_with_a_bad_reading_stays_idle_and_the_rest_are_certified() 
         );
         let case = rig.study(&setting(0)).study.unwrap().day;
         assert!(case.idle.is_empty() && rig.status().warnings.is_empty());
+    }
+}
+
+#[test]
+fn of_a_stores_rows_in_one_file_the_latest_counts() {
+    let [old, new] = ["2027-06-01T11:50:00Z,barn,2", "2027-06-01T11:55:00Z,barn,1"];
+    for rows in [[old, new], [new, old]] {
+        let case = larger(&rows.join("\n"))
+            .study(&setting(0))
+            .study
+            .unwrap()
+            .day;
+        assert!(case.idle.is_empty());
+        assert_eq!(case.conditions.stores["barn"], 1.0);
     }
 }
 
