@@ -2,6 +2,7 @@
 """Strikes an operator's active machine in the middle of a storm, and prints a line for each drill.
 
 `alone` and `paired` play no fault. The difference in `area`'s CPU time is a standby's cost.
+`calm` is `paired`, followed by a cycle with no new weather.
 """
 
 import re
@@ -21,6 +22,7 @@ def loss(fault: str) -> list[str]:
 CASES = {
     "alone": READY,
     "paired": ["0,clock,op01@2,0", *READY],
+    "calm": ["0,clock,op01@2,0", *READY, *READY],
     "election": ["0,clock,op01@2,0", "1,kill,leader,5", "8,pause,leader,12", "20,gate,,ready"],
     **{fault: loss(fault) for fault in ["kill", "pause", "cut", "wipe"]},
     "handover": ["2,handover,op01@1,", "2,gate,,ready"],
@@ -29,7 +31,8 @@ CASES = {
 
 def describe(report: Report) -> str:
     last = report["cycles"][-1]
-    parts = [f"saved {last['update_to_saved_s']['max']:.1f} s"]
+    parts = [f"cycle {cycle['cycle_s']:.1f} s" for cycle in report["cycles"][1:]]
+    parts += [f"saved {last['update_to_saved_s']['max']:.1f} s"]
     parts += [f"{last[key]} {key}" for key in ["on_fallback", "coarse", "unverifiable"]]
     parts += [f"{name} {role['cpu_s']:.1f} CPU s" for name, role in report["roles"].items()]
     for moved in report.get("takeovers", []):
