@@ -12,3 +12,6 @@
 | A scheduler's renumbered list that comes before its case stays in force if the case is refused | True, and it was silent. The list was acknowledged and may be a real move, so it stays. The refusal and an alarm now say so, until either file is delivered again or that scheduler restarts. `a_list_that_went_ahead_of_a_refused_case_raises_an_alarm_until_either_is_mended` shows it |
 | Two forecasts that are written in place between two looks pass for one | True: a case of [queued-forecasts-pass-for-one](bugs/queued-forecasts-pass-for-one.md) |
 | A former list with an old date is dropped if it reaches only a stopped standby, within 10 s of its whole folder | True on the real programs: its successor ran at 124%, with no alarm. That sender breaks the manual twice, which asks for both copies and the date of delivery. With that date the list counts, at 97%. An old file with an old date is what a restore brings: [restored-standby-drops-old-dated-list](bugs/restored-standby-drops-old-dated-list.md) |
+| With wrong clocks and `trial = true`, a load left two ties disputed | Safe, by reading. That load was not kept. A switch that is dated before the last one [disputes its tie](../docs/internals/ties.md), which is what a slow clock must cause |
+| Meter rows that only the standby's log has are not sent to an active copy on an old disk | True and harmless, by reading. The standby sends its rows to the registry itself, and a copy that leaves a pool's machine first gives its log to both new ones |
+| `restored-folder-undoes-delivery` had no verdict under load | The script's fault. It began its backup once the registry had the first files, and in 3 of 12 loaded starts they were still moving into `kept`, for up to about 12 ms. So `cp` could meet a file that vanished. It now waits for the move. A second model found it as strict |

@@ -9,17 +9,12 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | `referee rolling` is negative on two weak networks | Seen |
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
-| Gateway | A wiped area forgets its master if the registry was restored from before that | Reading |
-| Restores | An area that lost its machine too doesn't hold for its points. | Reading |
-| Deliveries | With wrong clocks and `trial = true`, a load left two ties disputed | Seen once |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | | An area withdrew a fresh summary 20 ms after the gate, with no new input, and fell back. Its timeline says that its input changed, just as it finished mending the last schedule's outputs. That probably moved its stores' projected charge | Seen once |
 | Optimiser | On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once. Over four periods with ramps of 3% it didn't recur: two trips were left, and solving each period alone within its neighbours' ramps left the same number. Ipopt wasn't run |
 | Pool | A new standby's machine came back empty while it was being filled. The area then answered only 202 for a minute, and `drain --empty` gave up, before it recovered by itself | Seen once |
-| | Meter rows that only the standby's log has are not sent to an active copy on an old disk | Reading |
 | | Renewal of a certificate after both copies have moved, and a registry that is restored under a pool | Not tried |
 | Renewal | On a starved machine, `stolen-key-renews-itself` showed its bug. Probably the scheduler hadn't used its renewal within the script's 3 s, which lets a copy renew in the certificate's last minute | Seen once |
 | Sets | Two small random areas with curves were refused though the referee found them feasible, and a third's refusal took 15 s | Seen |
 | Outputs | `devices.csv` lacks the mark `unscheduled` on rows that have it in `now.csv` | Seen |
 | Redispatch | A plant with a `price_up` of −20 and a `price_down` of 20 left the solve `stopped`, 5% above its bound | Seen once |
-| Tests | `restored-folder-undoes-delivery` copies a running scheduler's folder, and has no verdict if a temporary file vanishes meanwhile | Seen once |
