@@ -37,6 +37,8 @@ MEMORY_EVERY = 8
 CHARGER_SHIFTS = 6
 END_CHARGES = [0.2, 0.3, 0.5]
 JUDGED_EVERY = 8
+# An area that keeps less than this share of another program's set has lost some.
+KEPT = 0.995
 
 
 def read_table(file: Path) -> Table:
@@ -316,10 +318,11 @@ def cycles_of(out: Path, kinds: list[str], usage: Usage, history: History) -> li
             cycle["cycle_s"] = (max(results.values()) - start) / 1e9
             cycle["restart_s"] = (history.closed[number] - start) / 1e9
         # Cycles overlap, so each area is counted from one of its own results to the next.
-        used = sum(usage.between(it, earlier.get(it, start), end) for it, end in results.items())
+        used = {it: usage.between(it, earlier.get(it, start), end) for it, end in results.items()}
         end = max(results.values())
         sizes = [size for at_ns, size in usage.private_mb if start <= at_ns <= end]
-        cycle |= {"kind": kind, "areas_cpu_s": used, "private_mb": max(sizes, default=0)}
+        cycle |= {"kind": kind, "private_mb": max(sizes, default=0)}
+        cycle |= {"areas_cpu_s": sum(used.values()), "cpu_s_by_area": used}
         cycle["savings"] = cycle["cost_on_plan"] - cycle["cost"]
         cycle["failed"] = cycle["verification_failed"] + cycle["unverifiable"]
         if (out / "summaries").exists():
@@ -361,9 +364,18 @@ def show(cycles: list[Figures], others: list[Figures] | None = None) -> None:
                 )
             cells.append(cell.rjust(max(len(title), 9)))
         if others and (old := others[place].get("area_by_id")) and "area_by_id" in cycle:
-            kept, area = min((cycle["area_by_id"].get(it, 0) / (old[it] or 1), it) for it in old)
-            cells.append(f"least area: {area} x{kept:.4f}")
+            kept = sorted((cycle["area_by_id"].get(it, 0) / (old[it] or 1), it) for it in old)
+            cells.append(f"least area: {kept[0][1]} x{kept[0][0]:.4f},")
+            cells.append(f"{sum(it < KEPT for it, _ in kept)} under x{KEPT}")
         print(*cells, sep="  ")
+
+
+def show_costliest(cycles: list[Figures], count: int) -> None:
+    for cycle in cycles:
+        used = sorted(cycle["cpu_s_by_area"].items(), key=lambda it: -it[1])
+        cells = [f"{name.removeprefix('area-')} {cpu_s:.1f}" for name, cpu_s in used[:count]]
+        median = statistics.median(it for _, it in used)
+        print(f"CPU s in cycle {cycle['cycle']}:", *cells, f"median {median:.2f}", sep="  ")
 
 
 def show_phases(usage: Usage, history: History) -> None:
@@ -401,6 +413,7 @@ def arguments() -> argparse.Namespace:
     add("--every", type=int, default=0, help="seconds between cycles, to count idle-time work too")
     add("--area-threads", type=int, help="if none, the drill's default")
     add("--phases", action="store_true", help="show each role's processor time in each phase")
+    add("--costliest", type=int, metavar="N", help="name the areas that used most in each cycle")
     add("--no-quality", action="store_true", help="don't export and judge the summaries")
     add("--json", type=Path, help="save the figures there")
     add("--against", type=Path, help="compare with figures that --json saved")
@@ -431,6 +444,8 @@ def main() -> None:
         cycles = cycles_of(out, kinds, usage, history)
     if args.phases:
         show_phases(usage, history)
+    if args.costliest:
+        show_costliest(cycles, args.costliest)
     show(cycles)
     if args.against:
         print(f"against {args.against}:")
