@@ -24,7 +24,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [restart-proves-all-at-scale](restart-proves-all-at-scale.md) | 3 | open |
 | [room-omits-unused-energy](room-omits-unused-energy.md) | 3 | open |
 | [slow-link-blocks-handover](slow-link-blocks-handover.md) | 3 | open |
-| [study-differs-from-published](study-differs-from-published.md) | 3 | open |
 | [thin-leader-delays-gate](thin-leader-delays-gate.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
@@ -1190,6 +1189,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [strained-error-too-large](strained-error-too-large.md) | 3 | fixed |
 | [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | fixed |
 | [stuck-keys-block-empty-replica](stuck-keys-block-empty-replica.md) | 3 | fixed |
+| [study-differs-from-published](study-differs-from-published.md) | 3 | fixed |
 | [study-omits-branches-with-room](study-omits-branches-with-room.md) | 3 | fixed |
 | [submit-limits-not-ignored](submit-limits-not-ignored.md) | 3 | fixed |
 | [successor-reports-overtaken-switch](successor-reports-overtaken-switch.md) | 3 | fixed |

@@ -3,27 +3,21 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{AreaStatus, Frozen, FrozenArea, Terms};
 use protocol::calls::MAX_FETCH;
 use protocol::{Client, Span};
-use summary::Part;
 
 use super::{FORMAT, GATE, Gate, INPUTS, LAST, LAST_INPUTS, SAVED_INPUTS, SUMMARIES};
 use crate::earlier::last_published;
 use crate::inputs::{Inputs, PROFILES};
 use crate::solver::digest;
 
-const AREAS_AT_ONCE: usize = 16;
-
 /// With no cycle, it takes the last that was published. Returns which it took.
 pub async fn save(client: &Client, cycle: Option<u64>, folder: &Path) -> Result<u64> {
     check_free(folder)?;
-    let overview = client.overview().await?;
     let number = match cycle {
         Some(number) => number,
         None => {
-            last_published(client, &overview.cycle)
+            last_published(client, &client.overview().await?.cycle)
                 .await?
                 .context("no schedule has been published lately")?
                 .0
@@ -38,9 +32,13 @@ pub async fn save(client: &Client, cycle: Option<u64>, folder: &Path) -> Result<
         client.schedule(number).await?,
         client.inputs_at(version).await?,
     );
-    let areas =
-        stream::iter(schedule.parts()).map(|part| frozen(client, part, number, &overview.areas));
-    let areas = areas.buffered(AREAS_AT_ONCE).try_collect().await?;
+    let mut frozen = client.frozen(number).await?;
+    // A summary that its scheduler couldn't use is on fallback here too.
+    for part in schedule.parts() {
+        let area = frozen.areas.get_mut(&part.area);
+        area.context("the schedule has an area that was not frozen")?
+            .basis = part.basis;
+    }
 
     let digests = Vec::from_iter(schedule.parts().iter().filter_map(|it| digest(it.basis)));
     for some in digests.chunks(MAX_FETCH) {
@@ -76,47 +74,12 @@ pub async fn save(client: &Client, cycle: Option<u64>, folder: &Path) -> Result<
     }
     let gate = Gate {
         format: FORMAT,
-        frozen: Frozen {
-            cycle: ended.cycle,
-            refreezes: 0,
-            areas,
-        },
+        frozen,
         published_cost: schedule.header().costs.cost,
         has_last: last.is_some(),
     };
     write(&folder.join(GATE), &serde_json::to_vec_pretty(&gate)?)?;
     Ok(number)
-}
-
-/// The registry keeps a summary's own terms. What else the gate froze, only the area's present state has.
-async fn frozen(
-    client: &Client,
-    part: &Part,
-    cycle: u64,
-    now: &[AreaStatus],
-) -> Result<(String, FrozenArea)> {
-    let now = now.iter().find(|it| it.area == part.area);
-    let mut area = FrozenArea {
-        drift_mva: None,
-        basis: part.basis,
-        fallback: [part.setpoints[0][0], part.setpoints[0][1]],
-        ties: part.ties.clone(),
-        terms: now.map(|it| it.terms.clone()).unwrap_or_default(),
-    };
-    if let Some(number) = part.basis.version() {
-        let versions = client
-            .versions(&part.area, Span::cycles(cycle, cycle))
-            .await?;
-        let version = versions.into_iter().find(|it| it.number == number);
-        let version = version
-            .with_context(|| format!("{}'s version {number} is no longer kept", part.area))?;
-        // Its summary was within the limits of that time, which may since have been narrowed.
-        area.terms = Terms {
-            limits: None,
-            ..version.terms
-        };
-    }
-    Ok((part.area.clone(), area))
 }
 
 /// A file of another version, left in the folder, would pass for one of this.

@@ -6,6 +6,7 @@ mod ramps;
 mod reactive;
 mod rehearsal;
 mod rig;
+mod study;
 
 use flexgate_scheduler::{Clock, Inputs};
 use ledger::EventKind;
