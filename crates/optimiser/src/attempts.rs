@@ -60,6 +60,11 @@ impl Attempts<'_> {
             }
         });
         if self.rehearsal.is_none() {
+            // A cycle that is frozen again goes on from here. Haste may have cut its choices short.
+            let is_whole = outcome.start.is_some() && haste() == Haste::None;
+            if let Some(head_start) = self.leads.head_start.as_ref().filter(|_| is_whole) {
+                head_start.leave_outcome(&outcome, outcome.lack);
+            }
             outcome.start = None;
             price_plans(&mut outcome, self.problem, haste);
         }

@@ -165,6 +165,9 @@ pub fn optimise_as_taught(
             day.set_restless(false);
             let (mut on_plan, mut saved) = (None, Vec::new());
             let straight = straight::solve(&day, unordered.as_deref(), haste);
+            if straight.is_none() && straight::suits(&day) && haste() == Haste::Cancelled {
+                return (Outcome::cancelled(areas), Losses::default(), false);
+            }
             let (first, prices) = straight.unwrap_or_else(|| {
                 let (plans, warm) = day.on_plan(haste);
                 if !plans.is_lawful() && !day.is_intricate() {

@@ -150,7 +150,7 @@ impl Haste {
 pub type Hurry<'a> = &'a (dyn Fn() -> Haste + Sync);
 
 /// How the optimiser ended. In every case each setpoint lies in its set.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Ending {
     /// The lower bound proves that 99.96% of the possible savings are kept, or on a hard day 99.4%.
     /// On a large grid with ramps or contingencies it is 99%.
@@ -161,10 +161,11 @@ pub enum Ending {
     /// It balances, but has a violation that may be avoidable.
     Unproven,
     /// Some period's AC equations did not converge. The schedule must not be published.
+    #[default]
     Failed,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Outcome {
     pub ending: Ending,
     /// For each area and period, a value for each column.
@@ -213,6 +214,19 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// With no periods. On a large grid even an unbalanced schedule takes seconds, and the next solve needs the cores.
+    pub(crate) fn cancelled(areas: &[Area]) -> Self {
+        let plan = |it: &Area| match it.offer {
+            Offer::Flexible { set, .. } => set.on_plan(),
+            Offer::Fixed(setpoints) => setpoints.to_vec(),
+        };
+        Self {
+            setpoints: areas.iter().map(plan).collect(),
+            stored_energy_prices: vec![0.0; areas.len()],
+            ..Self::default()
+        }
+    }
+
     /// Whether to take that of the same day [at leisure](crate::Leads::at_leisure), which must have no more violation.
     pub fn gives_way_to(&self, searched: &Self) -> bool {
         crate::least::is_as_lawful(searched, self)

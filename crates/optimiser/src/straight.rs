@@ -37,6 +37,7 @@ pub fn solve(
         return None;
     }
     let (warm, prices) = first_steps(day, haste);
+    (haste() < Haste::Cancelled).then_some(())?;
     let prices = unordered.map_or(prices, <[_]>::to_vec);
     let found = search(day, &prices, Incumbent::new(Candidate::none()), warm, haste);
     found.best.is_balanced.then_some((found, prices))

@@ -9,6 +9,8 @@ use crate::{Problem, Rules, straight};
 
 /// The most that a period's plans and loads may differ by, over all buses, as a share of its whole load.
 const MOST_CHANGE: f64 = 0.01;
+/// The same for the last period. Until the areas' new plans come it is a copy of the one before, and by day those differ by up to 1.5%.
+const MOST_CHANGE_AT_END: f64 = 0.03;
 /// At any one site the plans may differ by this multiple of the largest that it really has, and this share of the whole load.
 const MOST_AT_A_SITE: [f64; 2] = [2.0, 1e-3];
 /// The most that the unit of money may differ by, as a share.
@@ -102,6 +104,8 @@ impl Setting {
                 f64::INFINITY
             }
         });
-        shares.iter().all(|it| *it <= MOST_CHANGE)
+        shares.split_last().is_some_and(|(last, others)| {
+            *last <= MOST_CHANGE_AT_END && others.iter().all(|it| *it <= MOST_CHANGE)
+        })
     }
 }

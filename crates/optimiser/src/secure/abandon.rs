@@ -27,6 +27,7 @@ fn unsecured(checked: &Checked) -> impl Iterator<Item = usize> {
         .chain(checked.unsolved.iter().copied())
 }
 
+#[derive(Default)]
 pub struct Losses {
     /// By period, the contingencies that an audited schedule leaves unsecured.
     all: Vec<BTreeSet<usize>>,

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use flexgate_optimiser::{AreaSet, Haste, HeadStart, Hurry, Leads, Outcome, Outlook, Problem};
+use flexgate_optimiser::{
+    AreaSet, Ending, Haste, HeadStart, Hurry, Leads, Outcome, Outlook, Problem,
+};
 use grid::matpower::Cost;
 use rayon::prelude::*;
 use summary::Miss;
@@ -154,6 +156,49 @@ fn a_slow_day_goes_deeper_with_each_wave_though_its_rehearsal_has_not_ended() {
     let steps = [&after, &before, &cold].map(|it| it.steps);
     assert!(before.is_resumed && after.is_resumed);
     assert!(steps.is_sorted_by(|a, b| a < b), "{steps:?}");
+}
+
+#[test]
+fn only_the_last_period_may_be_out_by_what_a_quarter_of_an_hour_changes() {
+    for (period, factor, is_resumed) in [(15, 1.02, true), (15, 1.1, false), (14, 1.02, false)] {
+        let fleet = enlarged(Fleet::generated(AREAS, 16, 1).with_ramps(0.1), 0);
+        let mut storm = Storm::new(fleet, 3);
+        let head_start = storm.rehearsed(0.0, AT_EASE);
+        storm.fleet.outlooks[period].load *= factor;
+        let [own, _] = storm.solve_from(head_start);
+        assert_eq!(own.is_resumed, is_resumed, "{period}, {factor}: {own}");
+    }
+}
+
+#[test]
+fn a_slow_day_that_is_cancelled_does_not_go_on_to_dispatch_its_plans() {
+    let fleet = enlarged(meshed(2), 3);
+    for most in [0, 10] {
+        let asked = AtomicUsize::new(0);
+        let outcome = fleet.solve_with(1, &|| match asked.fetch_add(1, Relaxed) < most {
+            true => Haste::None,
+            false => Haste::Cancelled,
+        });
+        assert!(outcome.ending == Ending::Failed && outcome.periods.is_empty());
+        assert_eq!(outcome.setpoints.len(), fleet.members.len());
+    }
+}
+
+#[test]
+fn a_cycle_that_is_frozen_again_goes_on_from_its_first_solve() {
+    let mut fleet = enlarged(Fleet::generated(AREAS, 16, 1).with_ramps(0.1), 0);
+    for period in (fleet.members.iter_mut()).flat_map(|it| &mut it.summary.periods) {
+        period.miss = Some(Miss {
+            p_mw: [0.1; 2],
+            ..Miss::default()
+        });
+    }
+    let (mut storm, head_start) = (Storm::new(fleet, 0), Arc::<HeadStart>::default());
+    let leads = Leads::default().with_head_start(head_start.clone());
+    let first = storm.fleet.solve_sets_from(&storm.sets, &leads, 2, AT_EASE);
+    storm.fleet.outlooks[0].load *= 1.002;
+    let [own, cold] = storm.solve_from(head_start.copy());
+    assert!(!first.is_resumed && own.is_resumed && own.steps < cold.steps);
 }
 
 #[test]

@@ -38,7 +38,7 @@ pub fn read(fleet: &Path, folder: impl Fn(&str) -> PathBuf + Sync) -> anyhow::Re
     let mut folders = folders.collect::<std::io::Result<Vec<_>>>()?;
     folders.sort();
     let settings = |area: &PathBuf| {
-        let settings = grid::Area::read(area)?.settings;
+        let settings = grid::Settings::parse(&std::fs::read(area.join("area.toml"))?)?;
         let path = folder(&settings.id).join("summary.json");
         let target = path.canonicalize();
         Ok((
