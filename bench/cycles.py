@@ -133,7 +133,7 @@ def prepare(args: argparse.Namespace, fleet: Path) -> list[str]:
     if args.restart:
         # With no standbys, `shipped` only waits for every area's full summary.
         events += [("wait", "", "results"), ("wait", "", "shipped")]
-        events += [*(("kill", it.name, "0") for it in sorted((fleet / "areas").iterdir())), gate]
+        events += [("kill", "areas", "0"), gate]
     columns = ["at_s", "event", "target", "value"]
     gates_before = accumulate((it == gate for it in events), initial=0)
     times = (str(args.every * it) for it in gates_before)

@@ -46,6 +46,7 @@ impl Routes {
         let own = |node: &Node| {
             !matches!(node, Node::Area(area) if fleet.copies(*area).count() == 1)
                 || ends.contains(&Target::Node(*node))
+                || ends.contains(&Target::Areas)
         };
         let sources = fleet.nodes().filter(own).map(Some).chain([None]);
         let mut relays = BTreeMap::<_, Vec<_>>::new();

@@ -37,6 +37,8 @@ pub enum Target {
     Node(Node),
     /// One of the [`Fleet::operators`], and its first or second machine.
     Machine(usize, usize),
+    /// Every area's first copy at once.
+    Areas,
     Leader,
     ActiveScheduler,
     /// Every process at once.
@@ -50,7 +52,7 @@ impl Target {
             Self::Node(named) => named == node,
             Self::Leader => matches!(node, Node::Replica(_)),
             Self::ActiveScheduler => matches!(node, Node::Scheduler(_)),
-            Self::Machine(_, 0) => matches!(node, Node::Area(_)),
+            Self::Machine(_, 0) | Self::Areas => matches!(node, Node::Area(_)),
             Self::Machine(..) => matches!(node, Node::Copy(_)),
             Self::All => true,
         }
@@ -320,7 +322,7 @@ fn strike(row: Row, fleet: &Fleet) -> Result<Action> {
     if blow == Blow::Corrupt && !matches!(target, Target::Leader | Target::Node(Node::Replica(_))) {
         return Err(row.bad_cell("target", "but only a replica has payloads"));
     }
-    if matches!(blow, Blow::Thin(..)) && matches!(target, Target::All) {
+    if matches!(blow, Blow::Thin(..)) && matches!(target, Target::All | Target::Areas) {
         return Err(row.bad_cell(
             "target",
             "but a thin link is one process's or one machine's",

@@ -161,20 +161,22 @@ impl Faults {
 
     /// Its name and its processes, as [`Self::resolve`] gives them.
     async fn ends(&self, target: Target) -> (String, Vec<Option<Node>>) {
-        let Target::Machine(operator, copy) = target else {
-            let node = self.resolve(target).await;
-            return (self.name(node), vec![node]);
-        };
         let fleet = &self.host.layout.fleet;
-        let name = format!("{}@{}", fleet.operators[operator].0, copy + 1);
-        (
-            name,
-            fleet
-                .machine(operator, copy)
-                .into_iter()
-                .map(Some)
-                .collect(),
-        )
+        let (name, nodes) = match target {
+            Target::Machine(operator, copy) => (
+                format!("{}@{}", fleet.operators[operator].0, copy + 1),
+                fleet.machine(operator, copy),
+            ),
+            Target::Areas => (
+                "areas".into(),
+                (0..fleet.areas.len()).map(Node::Area).collect(),
+            ),
+            _ => {
+                let node = self.resolve(target).await;
+                return (self.name(node), vec![node]);
+            }
+        };
+        (name, nodes.into_iter().map(Some).collect())
     }
 
     fn cut(
@@ -202,7 +204,7 @@ impl Faults {
     /// None stands for every process.
     pub async fn resolve(&self, target: Target) -> Option<Node> {
         let first = match target {
-            Target::All | Target::Machine(..) => return None,
+            Target::All | Target::Areas | Target::Machine(..) => return None,
             Target::Node(node) => return Some(node),
             Target::Leader => Node::Replica(0),
             Target::ActiveScheduler => Node::Scheduler(0),

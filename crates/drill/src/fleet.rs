@@ -116,9 +116,10 @@ impl Fleet {
             ("active-scheduler", _) => Ok(Target::ActiveScheduler),
             ("*", _) => Ok(Target::All),
             (_, Some(node)) => Ok(Target::Node(node)),
+            ("areas", _) => Ok(Target::Areas),
             (_, None) => Err(format!(
                 "the target {name:?} is not an area, registry-1 to registry-{}, scheduler-1, \
-                 scheduler-2, leader, active-scheduler, OPERATOR@1, OPERATOR@2 or *",
+                 scheduler-2, leader, active-scheduler, OPERATOR@1, OPERATOR@2, areas or *",
                 self.replicas
             )),
         }

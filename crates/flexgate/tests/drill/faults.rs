@@ -84,6 +84,25 @@ fn a_whole_cluster_comes_back_from_a_power_cut_with_an_old_disk_and_a_torn_write
 }
 
 #[test]
+fn every_area_can_be_killed_at_once_while_the_servers_go_on() {
+    let rig = Rig::playing(&[
+        "0,gate,,ready",
+        "0,wait,,results",
+        "0,kill,areas,600",
+        "0,gate,,",
+        "0,wait,,published",
+        "0,gate,,",
+        "0,wait,,published",
+        "0,heal,,",
+        "0,wait,,healed",
+        "0,gate,,ready",
+    ]);
+    let left = rig.drill(3);
+    assert_eq!(left.on_fallback(3), ["a001", "a002", "a003"]);
+    left.assert_recovered();
+}
+
+#[test]
 fn a_drill_fails_when_every_replica_is_rolled_back() {
     let rig = Rig::playing(&[
         "0,gate,,",
