@@ -45,7 +45,7 @@ Beyond the open periods the profile is flat. No single function has over 3% of i
 
 | change | gain |
 | --- | --- |
-| [The levelling's arrears share a few periods](levelling.md) | 12 ms in the first calm cycle, and 25 over ten |
+| [The levelling's arrears share a few periods](levelling.md) | 12 ms in the first calm cycle, and 25 over ten. It was undone |
 | [The end charge is a debt](end-charge-debt.md) | see there |
 | Stores' readings are filed in the stores' order, and those of one time share their way through the account. That is worked out about eight times a cycle | 13 → 4 ms |
 | [Verification](quick-verification.md) | see there |

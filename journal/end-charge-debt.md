@@ -32,6 +32,23 @@ The study had four risks. The measurements behind the first three mends were los
   Such a class now owes a reading's noise too.
 - **With a class at a limit, steering could overdraw another by a hair,** and the errors then rested on idle stores. A careful series takes no such step.
 
+## A debt that is dear
+
+One area of 24 lost 4% of its sets in drills with end charges. We blamed the layouts that a new proof of the day inherits, but it lost as much without them.
+Poles repay in step, so a class pays for its neediest battery. And a battery with 3% of itself in a class costs that class 13% of its span when it is 0.4% off level.
+The ramp hid both, since it brings each battery to its own end charge just where the window is narrowest.
+
+So an area now goes back to the ramp for a day once the debt leaves its batteries under 95% of the last period's allowances that level ones would have. The sets had lost a third of what the allowances did, and 3% is allowed.
+The `calm` example, for 19 areas of seed 11 with end charges, over six cycles and against the ramp:
+
+| | periods proved | the worst area's sets | the worst area's value | all stores' value |
+| --- | --- | --- | --- | --- |
+| The ramp | 10.4 | 1 | 1 | 1 |
+| The debt | 6.3 | 0.941 | 0.752 | 1.016 |
+| **The debt, unless it is dear** | 5.8 | 0.998 | 0.989 | 1.020 |
+
+Only that area changed. The others' value is up to 12% higher with the debt, so it was not undone.
+
 ## Limits
 
-End charges above 0.8 keep the ramp, and so their slow calm cycles. So does an area for a day after its poles have failed.
+End charges above 0.8 keep the ramp, and so their slow calm cycles. So does an area for a day after its poles have failed, or its debt was dear.

@@ -1,5 +1,7 @@
 # A levelling that nobody follows
 
+**The shared periods below were [undone](#why-the-shared-periods-were-undone), and the first row of the first table is the rule again.**
+
 ## The problem
 
 The `calm` example said that a calm cycle proved 1.8 periods. A profile of a real drill showed about ten, going by the time spent on pages, and more with each cycle.
@@ -46,7 +48,30 @@ So seed 11 is no longer unseen for this rule. With both mends, against the old r
 Whole drills of seed 11, against `3ab0db88` over six calm cycles, are less good. The summed area stays within 0.2%, and the median `error_mva` within 2%. But the schedules' savings go from +1.5% to −0.9%, and with end charges from +0.8% to −3.5%.
 With end charges, two areas are also 4.0% and 4.6% smaller, each in one cycle. The stores hold other energies in the two runs by then, and we don't know how much of the gap that explains.
 
+## Why the shared periods were undone
+
+The scheduler had changed since `3ab0db88` too, so we put each rule behind a switch in one build. These are `bench/cycles.py --areas 24 --seed 11 --storms 1 --calm 6`, once each.
+They give the savings in the last three cycles, in percent against that build with all the old rules.
+
+| | no end charges | end charges | areas' CPU s in the last cycle, with none |
+| --- | --- | --- | --- |
+| The old rules | 0 | 0 | 5.3 |
+| Shared periods | −1.0, −1.1, −3.1 | −1.0, −1.8, −2.6 | 3.4 |
+| The same with the ramp | | −1.1, −2.1, −2.7 | |
+| The same, using any period that brings 0.3% | −0.8, −0.6, −2.7 | 0.0, −1.1, −1.6 | 4.0 |
+| The old levelling, and the other new rules | 0.0, 0.1, −0.8 | 2.8, 3.5, 3.2 | 4.8 |
+| **The old rules for levelling and keeping, and a debt unless it is dear** | 0.0, 0.0, −0.7 | 0.2, 1.6, 0.5 | 4.5 |
+
+The levelling was the cause, and a finer threshold didn't mend it. We did not isolate whether the later periods or their 90% of power cost more. Later periods had also been kept down to 75% of a fresh proof's energy.
+That saved only 0.1 period a cycle, so it went too. [The shared periods are kept as a patch.](alternatives/levelling-shared-periods.patch)
+
+With no end charges the last row has the first row's rules, so its −0.7 is the measure's own noise: runs part once a store reaches a limit. The measure has two more flaws.
+
+- **It judges every eighth period, the first among them.** When a schedule has run a store to its limit, the first period's set can halve. That shows as a loss of 4 to 5%, also between two runs with the same rules, while the mean of all 96 periods moves by 0.5%.
+- **Savings are those still to come.** Over ten cycles the run with shared periods paid 350 less for its followed periods, and imported 9 MWh less. By our estimate, with stored energy at 50 a MWh, the two runs then stood level.
+  So the shared periods may cost a real day far less than the table says. We could not show that to within 0.5%, and quality comes first.
+
 ## What is left
 
-The floor of this design is about three periods: the new one, the first, and one for the arrears. Two ideas could go below it, and neither was tried.
 The cheapest outputs could level the stores wherever that is free, which is only while the area is off its plan. Or levelling could be a pole with accounts of its own, which adds columns to every summary.
+Neither was tried. A benchmark that adds up what a whole day's followed periods cost would settle whether the shared periods can come back.

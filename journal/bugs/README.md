@@ -13,7 +13,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | --- | --- | --- |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
-| [calm-savings-drift](calm-savings-drift.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
@@ -21,7 +20,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
-| [restart-proves-all-at-scale](restart-proves-all-at-scale.md) | 3 | open |
 | [room-omits-unused-energy](room-omits-unused-energy.md) | 3 | open |
 | [slow-link-blocks-handover](slow-link-blocks-handover.md) | 3 | open |
 | [thin-leader-delays-gate](thin-leader-delays-gate.md) | 3 | open |
@@ -983,6 +981,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 3 | fixed |
 | [buyer-waits-for-sellers-files](buyer-waits-for-sellers-files.md) | 3 | fixed |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | fixed |
+| [calm-savings-drift](calm-savings-drift.md) | 3 | fixed |
 | [catching-up-replica-denies-plans](catching-up-replica-denies-plans.md) | 3 | fixed |
 | [check-misses-starting-standby](check-misses-starting-standby.md) | 3 | fixed |
 | [check-refuses-loose-play](check-refuses-loose-play.md) | 3 | fixed |
@@ -1147,6 +1146,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | fixed |
 | [restart-admits-refused-forecast](restart-admits-refused-forecast.md) | 3 | fixed |
 | [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
+| [restart-proves-all-at-scale](restart-proves-all-at-scale.md) | 3 | fixed |
 | [restart-sends-growing-file-twice](restart-sends-growing-file-twice.md) | 3 | fixed |
 | [restated-row-unverifiable](restated-row-unverifiable.md) | 3 | fixed |
 | [restore-disputes-agreed-tie](restore-disputes-agreed-tie.md) | 3 | fixed |

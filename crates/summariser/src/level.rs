@@ -5,9 +5,8 @@
 //! idle and chargers keep to their plan, whatever they hold, and the poles do the rest.
 //!
 //! A new baseline calls for a new proof. So a levelling that an earlier run has begun goes on as it was,
-//! and only what it would leave undone is added, in [a few periods](openings) that all stores share.
-
-mod openings;
+//! and only what it would leave undone is added, in the first periods that the pace allows. To gather that in
+//! fewer periods saves proofs, but costs the schedule its savings: see `journal/levelling.md`.
 
 use std::cell::OnceCell;
 
@@ -16,7 +15,6 @@ use grid::{Day, Kind};
 
 use crate::classes::Fleet;
 use crate::debt;
-use openings::Arrears;
 
 /// A store within this share of its patterns is level enough, so a slight noise moves no baseline.
 const LEVEL: f64 = 0.004;
@@ -26,8 +24,6 @@ const END_PACE: f64 = 0.5;
 /// that fell with what is left would never end, where every cycle starts afresh.
 const LEVELLING_PACE: f64 = 0.4;
 const MOST_PERIODS: f64 = 16.0;
-/// The most of its power at which it makes up for what was left undone. The poles need the rest.
-const MOST_PACE: f64 = 0.9;
 /// A battery that is nearer to a limit than so many periods of its power leaves at once.
 const CLEAR: f64 = 2.0;
 const FITTING_ROUNDS: usize = 24;
@@ -70,38 +66,6 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
             .filter(|it| it.abs() > LEVEL * member.total)
             .unwrap_or(0.0)
     };
-    // How much more of a `surplus` a store can lose in a period, beside what it has begun.
-    let room = |member: &Member, surplus: f64, period: usize| {
-        let (index, store) = (member.store, &day.stores[member.store]);
-        let (way, (least, most)) = (surplus.signum(), day.range(period, store.device));
-        let end = if way > 0.0 { most } else { least };
-        let [rest, begun, end] =
-            [at_rest(index, period), begun(index, period), end].map(|it| way * store.drain(it));
-        // One that the network usually slows may still be traded at its whole power, and must keep up with that.
-        // It gets there in steps, since the network may leave such a baseline little room.
-        let whole = -store.drain(-day.devices[store.device].most_draw());
-        let most = match period {
-            // The one that is followed must keep its whole set.
-            0 => rest + MOST_PACE * member.power,
-            _ => (rest + MOST_PACE * whole).min(begun + member.power),
-        };
-        (end.min(most) - begun).max(0.0)
-    };
-    let is_fresh = fleet.begun.is_empty();
-    let mut are_open = vec![is_fresh; day.periods];
-    if !is_fresh {
-        let off_level = members.iter().map(|it| (it, surplus(it)));
-        let arrears = off_level.filter(|it| it.1 != 0.0).map(|(member, surplus)| {
-            let room = |period: usize| match fixed[period] {
-                true => 0.0,
-                false => room(member, surplus, period) / member.total,
-            };
-            Arrears::new(surplus.abs() / member.total, day.periods / 2, room)
-        });
-        for period in openings::choose(arrears.collect()) {
-            are_open[period] = true;
-        }
-    }
     for member in &members {
         let (index, store) = (member.store, &day.stores[member.store]);
         let (mut energy, device) = (store.energy, &day.devices[store.device]);
@@ -117,7 +81,7 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
                     let later = (day.periods - 1 - period) as f64;
                     least = least.max(end_charge(store) - END_PACE * member.power * later);
                 }
-                if (surplus == 0.0 || !are_open[period])
+                if surplus == 0.0
                     && (least..=store.energy_max[period]).contains(&(energy - resting))
                 {
                     (*output, energy) = (begun(index, period), energy - resting);
@@ -133,11 +97,7 @@ pub fn resume(day: &Day, fleet: &Fleet, outputs: &mut [Vec<f64>], fixed: &[bool]
                 } else {
                     0.0
                 };
-                let fastest = match (is_fresh, are_open[period]) {
-                    (true, _) => pace.max(clear).min(member.power),
-                    (false, true) => room(member, surplus, period),
-                    (false, false) => 0.0,
-                };
+                let fastest = pace.max(clear).min(member.power);
                 let after = energy - resting - surplus.clamp(-fastest, fastest);
                 let drain = energy - after.max(least).min(store.energy_max[period]);
                 *output = begun(index, period);
@@ -253,4 +213,31 @@ fn a_store_that_the_network_slows_still_makes_up_its_arrears() {
     };
     let given: f64 = outputs(&day, &fleet).iter().map(|it| it[1] / 4.0).sum();
     assert!(given > 0.8 * power, "{}", given / power);
+}
+
+#[test]
+fn arrears_are_made_up_at_once_and_not_after_the_levelling_that_was_begun() {
+    let mut area = grid::Area::parse(&synthetic::area(901, 30)).unwrap();
+    let is_battery = |it: &&grid::Device| it.kind == Kind::Battery;
+    let mut battery = area.devices.iter().find(is_battery).unwrap().clone();
+    (battery.energy_max, battery.efficiency) = (4.0 * battery.p_max, 1.0);
+    // Each is 1.2 hours off level, and has begun to make up 0.8 in eight periods.
+    let holding = |hours: f64| {
+        let mut own = battery.clone();
+        (own.id, own.energy) = (hours.to_string(), hours * battery.p_max);
+        own
+    };
+    area.devices = [0.8, 3.2].map(holding).into();
+    let day = area
+        .day(&grid::Conditions::new(area.forecast.start, 48))
+        .unwrap();
+    let power = day.devices[1].p_max;
+    let fleet = Fleet {
+        begun: vec![vec![-0.4 * power, 0.4 * power]; 8],
+        ..Fleet::new(&day, vec![1.0; 2])
+    };
+    let shares = Vec::from_iter(outputs(&day, &fleet).iter().map(|it| it[1] / power));
+    let given = shares.iter().sum::<f64>() / 4.0;
+    assert!((given - 1.2).abs() < 0.02, "{shares:?}");
+    assert!(shares[8..].iter().all(|it| *it == 0.0), "{shares:?}");
 }

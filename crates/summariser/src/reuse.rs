@@ -24,10 +24,6 @@ pub use notes::Note;
 
 /// An old period is kept while it offers this share of the energy that a fresh one would.
 const ENOUGH: f64 = 0.88;
-/// Beside classes, a period after the first is only planned with, so it is kept down to this share.
-const ENOUGH_LATER: f64 = 0.75;
-/// Before this period the classes' fresh allowances follow what they hold now, so they are no measure of old ones.
-const STEADY_FROM: usize = 16;
 const LEVELS_LAST: SignedDuration = SignedDuration::from_hours(2);
 const CLASSES_LAST: SignedDuration = SignedDuration::from_hours(24);
 
@@ -162,7 +158,7 @@ impl WarmStart {
             if !checker.proof_holds(period, old) {
                 return Err(Cause::Input);
             }
-            compare(run, period, old.frame(), fresh)?;
+            compare(run, old.frame(), fresh)?;
             checker.carry(period, old).ok_or(Cause::Lost)
         };
         let kept: Vec<_> = frames.iter().enumerate().map(keep).collect();
@@ -217,19 +213,10 @@ impl WarmStart {
 }
 
 /// Fails unless a period's old frame is about as good as the fresh one.
-fn compare(run: &Run, period: usize, old: &Frame, fresh: &Frame) -> Result<(), Cause> {
+fn compare(run: &Run, old: &Frame, fresh: &Frame) -> Result<(), Cause> {
     let is_enough = |side: usize| {
-        let stores = allowed(run, side, old, fresh);
-        if old.allowances(side) == fresh.allowances(side) {
-            true
-        } else if period == 0 || run.fleet.patterns.is_empty() {
-            offered(stores) >= ENOUGH
-        } else {
-            // A store in no class that has little left would curb them all.
-            let lone = (stores.clone().enumerate()).filter(|it| run.fleet.energy(it.0) == 0.0);
-            fit(lone.map(|it| it.1)) >= ENOUGH
-                && (period < STEADY_FROM || offered(stores) >= ENOUGH_LATER)
-        }
+        old.allowances(side) == fresh.allowances(side)
+            || offered(allowed(run, side, old, fresh)) >= ENOUGH
     };
     if !old.has_patterns(&fresh.patterns) {
         Err(Cause::Classes)

@@ -13,7 +13,9 @@ use crate::model::Model;
 use crate::point::{self, Point, Scribe};
 use crate::progress::Meter;
 use crate::refusal::Refusal;
-use crate::{Error, Progress, WarmStart, allowances, centres, firm, pace, play, reserves, retreat};
+use crate::{
+    Error, Progress, WarmStart, allowances, centres, debt, firm, pace, play, reserves, retreat,
+};
 
 /// A centre with less slack could lose it all when its positions are rounded.
 const ROUNDED_SLACK: f64 = 0.1;
@@ -179,6 +181,12 @@ impl<'a> Run<'a> {
             Err(refusal) if has_classes && refusal.calls_for_stores() => {
                 Self::with(Fleet::default(), &[], Model::new(&checker), checker, meter)
             }
+            Ok(run)
+                if run.fleet.owes
+                    && debt::is_dear(day, &run.fleet, &run.frames[day.periods - 1]) =>
+            {
+                run.without_debts(warm)
+            }
             outcome => outcome,
         }
     }
@@ -199,7 +207,7 @@ impl<'a> Run<'a> {
         (!self.fleet.patterns.is_empty()).then(again)
     }
 
-    /// The same day with its end charge in the baseline, for where the poles can't make it up.
+    /// The same day with its end charge in the baseline, for where the poles can't make it up or a debt is dear.
     pub(crate) fn without_debts(&self, warm: &mut WarmStart) -> Result<Self, Error> {
         warm.defaulted = Some(self.day.start);
         let (checker, meter) = (self.checker.clone(), self.meter.again().into());

@@ -85,7 +85,8 @@ fn a_levelling_that_nobody_follows_costs_few_periods_and_no_energy() {
         let run = Run::resuming(&day, Spool::default(), &(), &mut warm).unwrap();
         let pending = run.begin_full(&settings, &mut warm);
         let (open, own) = (pending.open_periods(), pending.finish().unwrap());
-        assert!(cycle == 0 || open <= 4, "{open} in cycle {cycle}");
+        // Each cycle adds a period's levelling to the arrears.
+        assert!(cycle == 0 || open <= cycle + 2, "{open} in cycle {cycle}");
         if cycle == 7 {
             assert!(span(&own) > 0.98 * span(&full(&day).unwrap()));
             check(&day, own.summary().clone(), own.evidence().clone()).unwrap();

@@ -109,3 +109,28 @@ fn an_end_charge_that_the_poles_cant_reach_is_left_to_the_baseline() {
     let are_retried = Vec::from_iter(causes.iter().map(|it| it.contains(&Cause::Retry)));
     assert_eq!(are_retried, [true, false, false]);
 }
+
+#[test]
+fn batteries_that_are_a_little_off_level_keep_their_window_at_the_end_of_the_day() {
+    // It has three classes, and some batteries have only a small part in one.
+    let fleet = Fleet::new(Options {
+        mix: "realistic".parse().unwrap(),
+        cycles: 8,
+        ..Options::new(24, 11)
+    })
+    .unwrap();
+    let mut files = fleet.areas[20].files(fleet.periods());
+    (files.settings).splice(..0, *b"battery_end_charge = 0.5\nbattery_reserve = 0.1\n");
+    let (area, mut warm) = (Area::parse(&files).unwrap(), WarmStart::default());
+    let (mut conditions, mut spans) = (Conditions::new(area.forecast.start, 96), Vec::new());
+    for _ in 0..8 {
+        let day = area.day(&conditions).unwrap();
+        let certified = summarise(&day, &Settings::default(), &mut warm, &()).unwrap();
+        // What the classes may have taken out and put in by the last period.
+        let grants = certified.summary().links[2..].iter().map(|it| it.max);
+        spans.push(grants.sum::<f64>());
+        (conditions.start, conditions.stores) =
+            (day.time(1), day.stores_after(&day.period(0).plan));
+    }
+    assert!(spans.iter().all(|it| *it > 0.97 * spans[0]), "{spans:?}");
+}
