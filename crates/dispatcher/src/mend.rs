@@ -2,7 +2,9 @@
 //!
 //! It solves linear programs over power flows. No proof covers what it finds, so the caller judges that.
 
-use grid::{Complex, Day, Period};
+use certificate::LANES;
+use grid::lanes::{C64s, F64s};
+use grid::{Complex, Day, Excess, Limit, Period, PowerFlow};
 use linear::Rows;
 
 use crate::Reserves;
@@ -12,6 +14,8 @@ const CLUSTERS: [usize; 2] = [1, 12];
 const MOST_STEPS: usize = 8;
 /// The limits that a step looks at, from the worst kept on.
 const MOST_LIMITS: usize = 200;
+/// A linear program starts with so many of them. Neighbours' limits are nearly the same, so few more are needed.
+const FIRST_LIMITS: usize = 8;
 /// Each takes about as long as so many buses of a power flow.
 const LIMIT_WORK: usize = 10;
 /// How far inside them it aims, per unit.
@@ -38,12 +42,19 @@ pub struct Mender<'a> {
     pub may_spend: &'a dyn Fn(usize) -> bool,
 }
 
-/// A solved power flow.
+/// The power flow of each [case](Mender::cases).
 struct State {
-    /// In MVA.
+    /// In MVA, by the last.
     made: Complex,
-    voltages: Vec<Complex>,
-    excesses: Vec<f64>,
+    voltages: Vec<Vec<Complex>>,
+    /// With their cases, and the room that is to be left.
+    excesses: Vec<(usize, Excess)>,
+}
+
+/// Something that must come to zero or less, and what all of each move adds to it.
+struct Breach {
+    now: f64,
+    slopes: Vec<f64>,
 }
 
 /// Takes some devices as far as they can go one way.
@@ -71,23 +82,26 @@ impl Mender<'_> {
     }
 
     fn descend(&self, mut outputs: Vec<Complex>, clusters: &[Vec<usize>]) -> Option<Vec<Complex>> {
-        let mut voltages = self.day.flow.cold_start();
+        let buses = self.day.network.buses.len();
+        let mut voltages = Vec::from_iter(self.cases().map(|_| self.day.flow.cold_start()));
         for _ in 0..MOST_STEPS {
-            (self.may_spend)(voltages.len()).then_some(())?;
+            (self.may_spend)(buses).then_some(())?;
             for (device, output) in outputs.iter_mut().enumerate() {
                 *output = self.lawful(device, *output);
             }
             let state = self.solve(&outputs, voltages)?;
             if (state.made - self.target).norm() <= CLOSE
-                && state.excesses.iter().all(|it| *it <= 0.0)
+                && state.excesses.iter().all(|it| it.1.amount <= 0.0)
             {
                 return Some(outputs);
             }
             let moves = self.moves(&outputs, clusters);
             let limits = state.excesses.len().min(MOST_LIMITS);
-            (self.may_spend)(moves.len() * (state.voltages.len() + LIMIT_WORK * limits))
-                .then_some(())?;
-            for (one, share) in moves.iter().zip(self.shares(&outputs, &state, &moves)?) {
+            (self.may_spend)(moves.len() * (buses + LIMIT_WORK * limits)).then_some(())?;
+            for (one, share) in moves.iter().zip(cheapest_shares(
+                &moves,
+                self.breaches(&outputs, &state, &moves)?,
+            )?) {
                 one.apply(&mut outputs, share);
             }
             voltages = state.voltages;
@@ -138,58 +152,94 @@ impl Mender<'_> {
         moves
     }
 
-    /// The cheapest share of each move that would do, if their effects were linear.
-    fn shares(&self, outputs: &[Complex], state: &State, moves: &[Move]) -> Option<Vec<f64>> {
-        let mut limits = Vec::from_iter(0..state.excesses.len());
-        limits.sort_by(|&a, &b| state.excesses[b].total_cmp(&state.excesses[a]));
-        limits.truncate(MOST_LIMITS);
-        // Each of these must come to zero or less.
-        let breaches = |state: &State| {
-            let miss = state.made - self.target;
-            let misses = [miss.re, -miss.re, miss.im, -miss.im].map(|it| it - CLOSE / 2.0);
-            let excesses = limits.iter().map(|&it| state.excesses[it] + MARGIN);
-            Vec::from_iter(excesses.chain(misses))
-        };
-        let probe = |one: &Move| {
-            let mut outputs = outputs.to_vec();
-            one.apply(&mut outputs, PROBE);
-            Some(breaches(&self.solve(&outputs, state.voltages.clone())?))
-        };
-        let probed: Vec<_> = moves.iter().map(probe).collect::<Option<_>>()?;
-        let mut rows = Rows::default();
-        for (row, now) in breaches(state).into_iter().enumerate() {
-            let slopes = probed.iter().map(|it| (it[row] - now) / PROBE);
-            // A limit that the moves can't reach would only slow the solver.
-            if now + slopes.clone().map(|it| it.max(0.0)).sum::<f64>() > 0.0 {
-                rows.push(slopes.enumerate(), -now);
-            }
-        }
-        for column in 0..moves.len() {
-            rows.push([(column, -1.0)], 0.0);
-            rows.push([(column, 1.0)], 1.0);
-        }
-        let total = moves.iter().map(|it| it.cost).reduce(f64::max)?;
-        let costs = Vec::from_iter(moves.iter().map(|it| it.cost / total));
-        (rows.minimise(&costs, 1e-9)).filter(|shares| rows.breach(shares) <= MARGIN)
+    /// Each flow and interface voltage at which the limits must hold. The last makes the target.
+    fn cases(&self) -> impl Iterator<Item = (&PowerFlow, f64)> {
+        let flows = || self.day.flow.edges().iter().chain([&*self.day.flow]);
+        let voltages = self.voltages.iter().rev();
+        voltages.flat_map(move |&voltage| flows().map(move |flow| (flow, voltage)))
     }
 
-    fn solve(&self, outputs: &[Complex], mut voltages: Vec<Complex>) -> Option<State> {
+    /// The exchange's miss each way, and then the worst limits.
+    fn breaches(&self, outputs: &[Complex], state: &State, moves: &[Move]) -> Option<Vec<Breach>> {
+        let mut limits = state.excesses.clone();
+        limits.sort_by(|a, b| b.1.amount.total_cmp(&a.1.amount));
+        limits.truncate(MOST_LIMITS);
+        let misses = |made: Complex| {
+            let miss = made - self.target;
+            [miss.re, -miss.re, miss.im, -miss.im].map(|it| it - CLOSE / 2.0)
+        };
+        let excesses = limits.iter().map(|it| it.1.amount + MARGIN);
+        let all = misses(state.made).into_iter().chain(excesses);
+        let mut breaches = Vec::from_iter(all.map(|now| Breach {
+            now,
+            slopes: Vec::with_capacity(moves.len()),
+        }));
+        let (of_exchange, of_limits) = breaches.split_at_mut(4);
+        let (day, mut scratch) = (self.day, Vec::new());
+        for moves in moves.chunks(LANES) {
+            let injections = self.probes(outputs, moves);
+            for (case, (flow, voltage)) in self.cases().enumerate() {
+                let is_last = case + 1 == state.voltages.len();
+                if !is_last && limits.iter().all(|it| it.0 != case) {
+                    continue;
+                }
+                let start = state.voltages[case].iter();
+                let mut lanes = Vec::from_iter(start.map(|&it| C64s::splat(it)));
+                let made = flow.solve_lanes_with(
+                    (&injections, [&self.figures.responses; LANES]),
+                    F64s::splat(voltage),
+                    &mut lanes,
+                    PowerFlow::TOLERANCE,
+                    &mut scratch,
+                );
+                for (lane, made) in made[..moves.len()].iter().enumerate() {
+                    let misses = misses((*made)? * day.network.base_mva);
+                    for (breach, miss) in of_exchange.iter_mut().zip(misses).filter(|_| is_last) {
+                        breach.note_probe(miss);
+                    }
+                    let voltages = Vec::from_iter(lanes.iter().map(|it| it.lane(lane)));
+                    let own = of_limits
+                        .iter_mut()
+                        .zip(&limits)
+                        .filter(|it| it.1.0 == case);
+                    for (breach, &(_, Excess { limit, .. })) in own {
+                        let excess = day.network.excess(limit, &voltages);
+                        breach.note_probe(excess + self.room_at(limit) + MARGIN);
+                    }
+                }
+            }
+        }
+        Some(breaches)
+    }
+
+    /// The injections with a little of one move in each lane. Spare lanes repeat the last.
+    fn probes(&self, outputs: &[Complex], moves: &[Move]) -> Vec<C64s> {
+        let mut lanes = vec![C64s::ZERO; self.day.network.buses.len()];
+        for lane in 0..LANES {
+            let mut outputs = outputs.to_vec();
+            moves[lane.min(moves.len() - 1)].apply(&mut outputs, PROBE);
+            let own = self.day.injections(self.figures, &outputs);
+            for (all, own) in lanes.iter_mut().zip(own) {
+                all.set_lane(lane, own);
+            }
+        }
+        lanes
+    }
+
+    fn room_at(&self, limit: Limit) -> f64 {
+        self.room.map_or(0.0, |(it, times)| times * it.at(limit))
+    }
+
+    /// Each case starts from its own `voltages`.
+    fn solve(&self, outputs: &[Complex], mut voltages: Vec<Vec<Complex>>) -> Option<State> {
         let (day, injections) = (self.day, self.day.injections(self.figures, outputs));
         let (mut made, mut excesses) = (Complex::ZERO, Vec::new());
-        let room = |limit| self.room.map_or(0.0, |(it, times)| times * it.at(limit));
-        for &voltage in self.voltages.iter().rev() {
-            for flow in day.flow.edges().iter().chain([&*day.flow]) {
-                made = flow.solve_with(
-                    (&injections, &self.figures.responses),
-                    voltage,
-                    &mut voltages,
-                )?;
-                excesses.extend(
-                    day.network
-                        .excesses(&voltages)
-                        .map(|it| it.amount + room(it.limit)),
-                );
-            }
+        for (case, ((flow, voltage), own)) in self.cases().zip(&mut voltages).enumerate() {
+            made = flow.solve_with((&injections, &self.figures.responses), voltage, own)?;
+            excesses.extend(day.network.excesses(own).map(|it| {
+                let amount = it.amount + self.room_at(it.limit);
+                (case, Excess { amount, ..it })
+            }));
         }
         Some(State {
             made: made * day.network.base_mva,
@@ -197,4 +247,61 @@ impl Mender<'_> {
             voltages,
         })
     }
+}
+
+impl Breach {
+    /// Takes what it comes to with a little of the next move.
+    fn note_probe(&mut self, probed: f64) {
+        self.slopes.push((probed - self.now) / PROBE);
+    }
+
+    fn after(&self, shares: &[f64]) -> f64 {
+        let terms = self.slopes.iter().zip(shares);
+        self.now + terms.map(|(slope, share)| slope * share).sum::<f64>()
+    }
+}
+
+/// The cheapest share of each move that would end the `breaches`, if their effects were linear.
+///
+/// The solver's time grows with its rows, so it gets the first few, and then only those that its answer breaks.
+fn cheapest_shares(moves: &[Move], mut breaches: Vec<Breach>) -> Option<Vec<f64>> {
+    // One that the moves can't reach needs no row.
+    breaches.retain(|it| it.now + it.slopes.iter().map(|it| it.max(0.0)).sum::<f64>() > 0.0);
+    let mut rows = Rows::default();
+    for column in 0..moves.len() {
+        rows.push([(column, -1.0)], 0.0);
+        rows.push([(column, 1.0)], 1.0);
+    }
+    let total = moves.iter().map(|it| it.cost).reduce(f64::max)?;
+    let costs = Vec::from_iter(moves.iter().map(|it| it.cost / total));
+    let (mut count, mut most) = (breaches.len(), 4 + FIRST_LIMITS);
+    loop {
+        for breach in breaches.drain(..count.min(most)) {
+            rows.push(breach.slopes.into_iter().enumerate(), -breach.now);
+        }
+        let shares = (rows.minimise(&costs, 1e-9)).filter(|it| rows.breach(it) <= MARGIN)?;
+        breaches.sort_by(|a, b| b.after(&shares).total_cmp(&a.after(&shares)));
+        count = breaches.partition_point(|it| it.after(&shares) > MARGIN / 100.0);
+        if count == 0 {
+            return Some(shares);
+        }
+        most *= 2;
+    }
+}
+
+#[test]
+fn a_limit_that_only_the_first_answer_breaks_is_kept_too() {
+    let moves = [1.0, 2.0].map(|cost| Move {
+        changes: Vec::new(),
+        cost,
+    });
+    let breach = |now: f64, slopes: [f64; 2]| Breach {
+        now,
+        slopes: slopes.into(),
+    };
+    // Together the moves must come to 0.8, and the last limit allows the cheap one 0.3.
+    let mut breaches = Vec::from_iter((0..50).map(|_| breach(0.8, [-1.0, -1.0])));
+    breaches.push(breach(-0.3, [1.0, 0.0]));
+    let shares = cheapest_shares(&moves, breaches).unwrap();
+    assert!((shares[0] - 0.3).abs() + (shares[1] - 0.5).abs() < 1e-6);
 }

@@ -146,33 +146,24 @@ impl Network {
 
     /// Every limit's excess at the given voltages.
     pub fn excesses(&self, voltages: &[Complex]) -> impl Iterator<Item = Excess> {
-        let of_buses = self
-            .buses
-            .iter()
-            .zip(voltages)
-            .enumerate()
-            .flat_map(|(index, (bus, v))| {
-                let size = v.norm_sqr().sqrt();
-                [
-                    Excess {
-                        limit: Limit::LowVoltage(index),
-                        amount: bus.v_min - size,
-                    },
-                    Excess {
-                        limit: Limit::HighVoltage(index),
-                        amount: size - bus.v_max,
-                    },
-                ]
-            });
-        let of_branches = self
-            .branches
-            .iter()
-            .enumerate()
-            .map(|(index, branch)| Excess {
-                limit: Limit::Current(index),
-                amount: branch.loading(voltages) - 1.0,
-            });
-        of_buses.chain(of_branches)
+        let of = move |limit| Excess {
+            limit,
+            amount: self.excess(limit, voltages),
+        };
+        let of_buses = (0..self.buses.len().min(voltages.len()))
+            .flat_map(move |bus| [of(Limit::LowVoltage(bus)), of(Limit::HighVoltage(bus))]);
+        of_buses.chain((0..self.branches.len()).map(move |it| of(Limit::Current(it))))
+    }
+
+    /// The amount of one of them.
+    #[inline(always)]
+    pub fn excess(&self, limit: Limit, voltages: &[Complex]) -> f64 {
+        let size = |bus: usize| voltages[bus].norm_sqr().sqrt();
+        match limit {
+            Limit::LowVoltage(bus) => self.buses[bus].v_min - size(bus),
+            Limit::HighVoltage(bus) => size(bus) - self.buses[bus].v_max,
+            Limit::Current(branch) => self.branches[branch].loading(voltages) - 1.0,
+        }
     }
 
     /// The limit with the largest excess. A voltage that isn't a number counts as infinite excess.
