@@ -197,14 +197,15 @@ macro_rules! field {
     };
 }
 
+/// A field after `-` doesn't travel, and is unpacked as its default.
 macro_rules! structs {
-    ($($type:ident = $wire:ident { $($field:ident),* })*) => {$(
+    ($($type:ident = $wire:ident { $($field:ident),* } $(- $left:ident)?)*) => {$(
         impl Wire<pb::$wire> for $type {
             fn pack(self) -> pb::$wire {
                 pb::$wire { $($field: self.$field.pack()),* }
             }
             fn unpack(pb::$wire { $($field),* }: pb::$wire) -> Result<Self, String> {
-                Ok(Self { $($field: field!($field)),* })
+                Ok(Self { $($field: field!($field),)* $($left: Default::default())? })
             }
         }
         required!($type, pb::$wire);
@@ -235,6 +236,8 @@ structs! {
     Verification = Verification { verdict, detail, nearest_safe }
     Cycle = Cycle { number, start, periods, opened_at, closed_at, delay_s, bytes_in }
     Ended = Ended { cycle, at, schedule }
+    // Every area's view has one, so the pieces are left out. The head names them.
+    Published = Published { id, payload, scheduler, areas, on_fallback, inputs, alarms } - pieces
     Inputs = Inputs { version, files }
     InputFile = InputFile { digest, bytes, version, by, revision, dated, former, late }
     LateFile = LateFile { revision, digest, version }
@@ -358,55 +361,6 @@ extended! {
     Close = CloseRequest { cycle } + delay_s: Option<u32>;
     AddReplica = AddReplicaRequest { id, address } + seen: Option<u64>;
     RemoveReplica = RemoveReplicaRequest { id } + seen: Option<u64>;
-}
-
-/// Every area's view has one, so the pieces are left out. The head names them.
-impl Wire<pb::Published> for Published {
-    fn pack(self) -> pb::Published {
-        let Self {
-            id,
-            payload,
-            pieces: _,
-            scheduler,
-            areas,
-            on_fallback,
-            inputs,
-            alarms,
-        } = self;
-        let (id, payload) = (id.pack(), payload.pack());
-        pb::Published {
-            id,
-            payload,
-            scheduler,
-            areas,
-            on_fallback,
-            inputs,
-            alarms,
-        }
-    }
-
-    fn unpack(wire: pb::Published) -> Result<Self, String> {
-        let pb::Published {
-            id,
-            payload,
-            scheduler,
-            areas,
-            on_fallback,
-            inputs,
-            alarms,
-        } = wire;
-        let (id, payload, pieces) = (field!(id), field!(payload), Vec::new());
-        Ok(Self {
-            id,
-            payload,
-            pieces,
-            scheduler,
-            areas,
-            on_fallback,
-            inputs,
-            alarms,
-        })
-    }
 }
 
 impl Wire<pb::MeterReading> for MeterReading {
