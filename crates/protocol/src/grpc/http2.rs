@@ -15,9 +15,13 @@ use tonic::metadata::MetadataValue;
 use super::dial::{Carrier, Stream};
 use super::socket::Gauge;
 use super::status::from_status;
-use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW};
+use super::{CALL_LIMIT, FRAME_BYTES, Raw, STREAM_WINDOW};
 use crate::calls::MAX_MESSAGE_BYTES;
 use crate::{Error, Expected, Flow, Membership, RELEASE, Release};
+
+/// Large replies that used it up would hold a small one back until megabytes had crossed. A client reads
+/// every reply that it has asked for, so a narrower one would save no memory.
+const REPLIES_WINDOW: u32 = 1 << 30;
 
 #[derive(Clone)]
 pub struct Http2 {
@@ -37,7 +41,7 @@ impl Carrier for Http2 {
             // Its ping queues behind an upload, so the silence is judged at the socket.
             .keep_alive_timeout(CALL_LIMIT)
             .initial_stream_window_size(STREAM_WINDOW)
-            .initial_connection_window_size(CONNECTION_WINDOW)
+            .initial_connection_window_size(REPLIES_WINDOW)
             .max_frame_size(FRAME_BYTES)
             .handshake(TokioIo::new(stream))
             .await?;

@@ -28,7 +28,7 @@ use super::socket::{Socket, prepare};
 use super::status::Reader;
 use super::tls::{Reloading, holder};
 use super::trunk::{Frames, answer_calls};
-use super::{CALL_LIMIT, CONNECTION_WINDOW, FRAME_BYTES, Raw, STREAM_WINDOW, admit};
+use super::{CALL_LIMIT, FRAME_BYTES, Raw, STREAM_WINDOW, admit};
 use crate::room::{Place, Room};
 use crate::{Caller, Credentials, Error, Expected, Handler, Identity, Membership, Role};
 
@@ -37,6 +37,7 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 const MAX_STREAMS: u32 = 1024;
 const REVOKED_STREAMS: u32 = 16;
+const CONNECTION_WINDOW: u32 = 16 << 20;
 const LEAST_WINDOW: u32 = 65_535;
 /// A call that isn't admitted waits this long with its body unread. A flood then fills its own
 /// connection's window, and HTTP/2 holds it back at the sender.
@@ -172,6 +173,7 @@ async fn talk(
         ensure!(caller.identity.role == Role::Replica, "it is no replica");
         return Ok(answer_calls(stream, caller, handler).await?);
     }
+    stream.get_ref().0.keep_backlog_short();
     // HTTP/2 sends no pings until the caller has spoken.
     timeout(HANDSHAKE_LIMIT, stream.fill_buf()).await??;
     let (window, all_windows, streams) = match caller.identity.role {

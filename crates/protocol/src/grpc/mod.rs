@@ -33,7 +33,6 @@ pub type Trunk = dial::Dialler<trunk::Frames>;
 
 /// Wide enough that a whole summary or schedule crosses a distant link without waiting for credit.
 const STREAM_WINDOW: u32 = 4 << 20;
-const CONNECTION_WINDOW: u32 = 16 << 20;
 const FRAME_BYTES: u32 = 64 << 10;
 /// Frees what a stalled call holds.
 const CALL_LIMIT: Duration = Duration::from_mins(10);

@@ -15,6 +15,8 @@ use crate::Flow;
 
 /// rustls by itself reads 4 kB at a time, so a transfer is read ahead in pieces of this size.
 const READ_AHEAD_BYTES: usize = 64 << 10;
+/// It lasts 2 ms at 1 Gbit/s, and 0.2 s at 10 Mbit/s. Bytes that are on their way don't count.
+const UNSENT_BYTES: libc::c_int = 256 << 10;
 
 pub fn prepare(socket: TcpStream) -> io::Result<Socket> {
     socket.set_nodelay(true)?;
@@ -37,6 +39,24 @@ pub struct Gauge(Weak<Mutex<TcpStream>>);
 impl Socket {
     pub fn gauge(&self) -> Gauge {
         Gauge(Arc::downgrade(&self.stream))
+    }
+
+    /// HTTP/2 sends its replies' frames in turn, but can't overtake what the kernel already holds. By
+    /// default that is up to 4 MB, or seconds of a link that has thinned.
+    #[allow(unsafe_code)]
+    pub fn keep_backlog_short(&self) {
+        let (socket, most) = (self.stream().as_raw_fd(), &UNSENT_BYTES);
+        let (most, size) = (std::ptr::from_ref(most).cast(), size_of_val(most) as _);
+        // SAFETY: the kernel only reads `size` bytes of the constant. A failure costs only time.
+        unsafe {
+            libc::setsockopt(
+                socket,
+                libc::IPPROTO_TCP,
+                libc::TCP_NOTSENT_LOWAT,
+                most,
+                size,
+            )
+        };
     }
 
     fn stream(&self) -> MutexGuard<'_, TcpStream> {
