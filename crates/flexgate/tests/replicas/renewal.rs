@@ -1,8 +1,8 @@
 //! Certificates that replicas renew, and what revokes those.
 
-use protocol::calls::Renew;
+use protocol::calls::{Call, Message, Renew};
 use protocol::pki::{self, Successor};
-use protocol::{Caller, Error};
+use protocol::{Caller, Error, Grpc, Transport};
 
 use super::*;
 
@@ -122,4 +122,31 @@ async fn an_operator_with_no_area_renews_and_is_denied_only_for_having_none() {
     }
     let denial = client.overview().await.unwrap_err().to_string();
     assert!(denial.contains("not enrolled"), "{denial}");
+}
+
+#[tokio::test]
+async fn a_renewal_shuts_out_a_copy_of_the_old_key_though_its_holder_makes_no_further_call() {
+    let cluster = Cluster::formed().await;
+    let keys = cluster.short_lived("viewer:v").await;
+    let copy = Credentials(cluster.folder.path().join("copy"));
+    std::fs::create_dir(&copy.0).unwrap();
+    std::fs::copy(keys.identity(), copy.identity()).unwrap();
+    std::fs::copy(keys.authority(), copy.authority()).unwrap();
+    let holder = cluster.client_with(&keys);
+    // A ping sets the renewal off, and is no use of it.
+    while keys.holder().unwrap().renewal.is_none() {
+        holder.call(Ping {}).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    // It never installs a renewal, so only the holder's can start a line.
+    let thief = Grpc::new(&copy, LIMIT).unwrap();
+    let request = Successor::new(&copy).unwrap().request;
+    let (address, request) = (&cluster.members[0].address, Renew { request }.encode());
+    loop {
+        match thief.call(address, Renew::METHOD, request.clone()).await {
+            Err(error) if error.rule() == Some(ledger::Rule::Overtaken) => break,
+            _ => assert!(Timestamp::now() < copy.holder().unwrap().expires),
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
 }

@@ -57,6 +57,7 @@ pub async fn renew_if_due(
                     .await??
                     .expires;
                 tracing::info!(%until, "renewed its certificate");
+                put_in_use(transport, seen, &members).await;
                 return Ok(());
             }
             Ok(Err(Error::Invalid(cause))) if !is_due && cause == NOT_DUE => {
@@ -68,4 +69,19 @@ pub async fn renew_if_due(
         }
     }
     Err(failure)
+}
+
+/// Until the registry has seen a renewal used, a copy of the old key may renew too, and a client's next
+/// call may be a whole poll away. Every role may ask for a further one, which is refused once the use is logged.
+async fn put_in_use(transport: &dyn Transport, seen: Expected, members: &[String]) {
+    let request = Renew {
+        request: String::new(),
+    }
+    .encode();
+    for address in members {
+        let call = transport.call_expecting(seen.clone(), address, Renew::METHOD, request.clone());
+        if let Ok(Err(Error::Invalid(_))) = timeout(PATIENCE, call).await {
+            return;
+        }
+    }
 }
