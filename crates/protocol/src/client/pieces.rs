@@ -1,19 +1,20 @@
 //! Sends a large schedule in pieces, to all replicas at once, and reads one back.
 //!
 //! Each replica takes the next piece whenever it has room. So a silent one gets none, and a far or a
-//! slow one gets fewer.
+//! slow one gets fewer. If one alone then keeps the schedule waiting, the others are given its pieces too.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::num::NonZeroUsize;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::{Frozen, Rule};
 use summary::{Digest, Head, Part, Schedule, Share};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::reads::intact;
 use crate::calls::{AwaitDraft, Call, Message, Ping, ReadSchedule, StorePiece, With};
@@ -29,6 +30,8 @@ const SHARES: usize = 15;
 const MOST_IN_A_SHARE: usize = 256;
 /// For each replica, so that one piece can arrive while another is checked, and a third is synced.
 const AT_ONCE: usize = 3;
+/// The last replica gets as long again as the others took, and at least this.
+const STRAGGLES_AFTER: Duration = Duration::from_millis(150);
 const PIECES_A_FETCH: usize = 4;
 /// A little less than replicas trust a piece's copies for. After that, one replica would store them all again.
 const DRAFT_STANDS: Duration = Duration::from_secs(6);
@@ -36,6 +39,26 @@ const DRAFT_WAIT_MS: u32 = 60_000;
 
 /// When the last draft was offered, and its shares. It is locked while they are being stored.
 pub(super) type Drafted = tokio::sync::Mutex<Option<(Instant, Vec<Digest>)>>;
+
+/// How far the dealing of some pieces has come. Each goes by its place in the list.
+#[derive(Default)]
+struct Table {
+    dealt: usize,
+    /// Where each is that has yet to be stored.
+    out: BTreeMap<usize, String>,
+    /// The replicas that have stored one.
+    helpful: BTreeSet<String>,
+}
+
+impl Table {
+    /// The replica that has all that are left of so many, and the others that have stored some.
+    fn straggler(&self, pieces: usize) -> Option<(String, Vec<String>)> {
+        let last = self.out.values().next()?;
+        let others = Vec::from_iter(self.helpful.iter().filter(|it| *it != last).cloned());
+        let is_alone = self.dealt == pieces && self.out.values().all(|it| it == last);
+        (is_alone && !others.is_empty()).then(|| (last.clone(), others))
+    }
+}
 
 impl Client {
     /// A clone that publishes every schedule in pieces, with so many areas in a share.
@@ -115,34 +138,36 @@ impl Client {
 
     /// Returns once every piece is stored, or one is refused.
     async fn deal(&self, frozen: &Frozen, pieces: Vec<Bytes>, is_draft: bool) -> Result<(), Error> {
-        let left = watch::Sender::new(pieces.len());
-        let queue = Mutex::new(pieces.into_iter());
-        let next = || {
-            let payload = queue.lock().expect("no holder panics").next()?;
-            Some(StorePiece {
-                refreezes: frozen.refreezes,
-                payload,
-                is_draft,
-            })
+        let piece = |payload| StorePiece {
+            refreezes: frozen.refreezes,
+            payload,
+            is_draft,
+        };
+        let pieces = Vec::from_iter(pieces.into_iter().map(piece));
+        let table = watch::Sender::new(Table::default());
+        let next = |address: &str| {
+            let mut next = None;
+            table.send_modify(|it| {
+                next = Some(it.dealt).filter(|place| *place < pieces.len());
+                it.dealt += usize::from(next.is_some());
+                it.out.extend(next.map(|place| (place, address.into())));
+            });
+            next
         };
         // With no address, it follows the client's own choice, so that some lane always goes on.
         let lane = async |address: Option<&str>| {
-            while let Some(piece) = next() {
-                let tried = async {
-                    let attempt = (self.replicas).try_at(
-                        address?,
-                        StorePiece::METHOD,
-                        piece.clone().encode(),
-                    );
-                    timeout(self.limit, attempt).await.ok()?
-                };
-                let tried = tried.await;
+            let at = || address.map_or_else(|| self.replicas.home(), str::to_owned);
+            while let Some(place) = next(&at()) {
+                let tried = async { self.try_piece(address?, &pieces[place]).await }.await;
                 let has_failed = address.is_some() && tried.is_none();
                 match tried {
                     Some(reply) => drop(reply?),
-                    None => _ = self.call(piece).await?,
+                    None => _ = self.call(pieces[place].clone()).await?,
                 }
-                left.send_modify(|it| *it -= 1);
+                table.send_modify(|it| {
+                    it.out.remove(&place);
+                    it.helpful.extend((!has_failed).then(at));
+                });
                 if has_failed {
                     break;
                 }
@@ -158,12 +183,50 @@ impl Client {
             };
             try_join_all((0..count).map(|_| lane(Some(address)))).await
         };
-        let (mut left, others) = (left.subscribe(), try_join_all(members.iter().map(lanes_to)));
+        let (mut seen, others) = (
+            table.subscribe(),
+            try_join_all(members.iter().map(lanes_to)),
+        );
         tokio::select! {
             biased;
-            _ = left.wait_for(|it| *it == 0) => Ok(()),
+            _ = seen.wait_for(|it| it.dealt == pieces.len() && it.out.is_empty()) => Ok(()),
             ended = async { futures::try_join!(lane(None), others) } => ended.map(drop),
+            never = self.overtake_straggler(&table, &pieces) => match never {},
         }
+    }
+
+    /// `None` if another replica should be tried.
+    async fn try_piece(&self, address: &str, piece: &StorePiece) -> Option<Result<Bytes, Error>> {
+        let attempt = (self.replicas).try_at(address, StorePiece::METHOD, piece.clone().encode());
+        timeout(self.limit, attempt).await.ok()?
+    }
+
+    /// A replica whose link has just thinned still serves, and keeps bytes crossing. If another stores
+    /// its pieces first, `Publish` goes there too, since that needs every piece.
+    async fn overtake_straggler(
+        &self,
+        table: &watch::Sender<Table>,
+        pieces: &[StorePiece],
+    ) -> Infallible {
+        let (began, mut seen) = (Instant::now(), table.subscribe());
+        let (slow, others) = loop {
+            if let Some(found) = seen.borrow_and_update().straggler(pieces.len()) {
+                break found;
+            }
+            _ = seen.changed().await;
+        };
+        sleep(began.elapsed().max(STRAGGLES_AFTER)).await;
+        let repeat = async |(place, address): (usize, &String)| {
+            let stored = self.try_piece(address, &pieces[place]).await;
+            if stored.is_some_and(|it| it.is_ok())
+                && table.send_if_modified(|it| it.out.remove(&place).is_some())
+            {
+                self.replicas.move_home(&slow, address);
+            }
+        };
+        let late = Vec::from_iter(table.borrow().out.keys().copied());
+        join_all(late.into_iter().zip(others.iter().cycle()).map(repeat)).await;
+        std::future::pending().await
     }
 
     /// A cycle's whole schedule.

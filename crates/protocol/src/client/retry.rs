@@ -485,7 +485,7 @@ impl Replicas {
     }
 
     /// Concurrent calls that fail together move the client once.
-    fn move_home(&self, from: &str, to: &str) {
+    pub fn move_home(&self, from: &str, to: &str) {
         let mut home = self.home.lock().expect("no holder panics");
         if *home == from {
             *home = to.to_owned();

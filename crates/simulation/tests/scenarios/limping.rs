@@ -2,7 +2,12 @@
 
 use std::time::Duration;
 
-use flexgate_simulation::{Limp, World};
+use flexgate_simulation::{Limp, Loss, World};
+use futures::future::try_join_all;
+use ledger::Frozen;
+use protocol::calls::Offer;
+use protocol::{Client, Error, Role};
+use summary::{Basis, Header, Part, Schedule, Summary};
 
 use crate::{LONG, REPLICAS, assert_clean, serves_within, world};
 
@@ -72,4 +77,70 @@ fn a_replica_that_the_majority_needs_serves_though_it_limps() {
     world.set_cut(REPLICAS[1], false);
     world.set_limp(REPLICAS[0], None);
     assert_clean(world);
+}
+
+/// From offering a schedule of the size that 380 areas' has, until a client of every replica has its part.
+fn time_to_deliver(leaders_limp: Option<Limp>, after: Duration) -> Duration {
+    let mut world = world(1, 5);
+    world.run_for(after);
+    world.kill("scheduler-1", Loss::Unsynced);
+    world.kill("scheduler-2", Loss::Unsynced);
+    let leader = world.leader().unwrap();
+    let follower = *REPLICAS.iter().find(|it| **it != leader).unwrap();
+    let scheduler = world.client(Role::Scheduler, "scheduler-1");
+    let readers = Vec::from_iter((0..20).map(|_| world.admin()));
+    world.set_limp(&leader, leaders_limp);
+    let took = world.call(LONG, async move {
+        let cycle = scheduler.overview().await?.cycle.number;
+        let frozen = scheduler.close(cycle).await?;
+        let offer = Offer {
+            refreezes: frozen.refreezes,
+            payload: large_schedule(&scheduler, &frozen).await?.encode().into(),
+            inputs: None,
+        };
+        let began = tokio::time::Instant::now();
+        let parts = readers.iter().map(|it| it.await_delivery("a1", cycle));
+        futures::try_join!(try_join_all(parts), scheduler.call_at(follower, offer))?;
+        Ok::<_, Error>(began.elapsed())
+    });
+    took.unwrap().unwrap()
+}
+
+/// The simulation has few areas, so the grid's part stands in for the others' setpoints.
+async fn large_schedule(scheduler: &Client, frozen: &Frozen) -> Result<Schedule, Error> {
+    let mut parts = Vec::new();
+    for (name, area) in &frozen.areas {
+        let mut point = area.fallback;
+        if let Basis::Summary { digest, .. } = area.basis {
+            let summary = Summary::decode(&scheduler.fetch(&[digest]).await?[0]);
+            point = summary.unwrap().periods[0].plan;
+        }
+        parts.push(Part {
+            area: name.clone(),
+            basis: area.basis,
+            ties: area.ties.clone(),
+            setpoints: vec![point.into(); frozen.cycle.periods as usize],
+        });
+    }
+    let header = Header {
+        cycle: frozen.cycle.number,
+        start: frozen.cycle.start,
+        costs: Default::default(),
+        congested: Vec::new(),
+    };
+    let grid = vec![0; 2_600_000];
+    Ok(Schedule::with_grid(header, parts, grid, Default::default()))
+}
+
+#[test]
+#[should_panic = "thin-leader-delays-gate"]
+fn a_leader_whose_link_thins_at_the_gate_delays_no_part_by_over_two_seconds() {
+    // Replicas time an echo every second, so it matters when in that second the link thins.
+    for after in (0..4).map(|quarters| Duration::from_millis(250) * quarters) {
+        let [usual, thin] = [None, Some(LIMPS[0])].map(|it| time_to_deliver(it, after));
+        assert!(
+            thin <= usual + Duration::from_secs(2),
+            "thin-leader-delays-gate: {thin:?} against {usual:?}"
+        );
+    }
 }
