@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use futures::future::try_join_all;
 use jiff::Timestamp;
+use protocol::calls::MAX_FETCH;
 use protocol::{Client, Submission};
 use summary::{Basis, PERIOD};
 use tokio::task::JoinSet;
@@ -19,6 +20,7 @@ use crate::fleet::{self, Area, Fleet, START};
 /// The scheduler's pause between looks at the fleet.
 const PREFETCH_PAUSE: Duration = Duration::from_millis(200);
 const SETTLE: Duration = Duration::from_secs(3);
+const NOTE_BYTES: usize = 200;
 const SCHEDULERS: usize = 2;
 
 #[derive(clap::Args)]
@@ -47,13 +49,7 @@ impl Cycles {
             areas: everyone,
             ..
         } = fleet::start(folder, replicas, areas, START).await?;
-        let mut pollers = JoinSet::new();
-        for area in &everyone {
-            pollers.spawn(watch(area.clone()));
-        }
-        for _ in 0..SCHEDULERS {
-            pollers.spawn(prefetch(scheduler.clone()));
-        }
+        let _pollers = poll(&everyone, &scheduler);
         sleep(SETTLE).await;
         let before = servers.cpu_ms()?;
         sleep(Duration::from_secs_f64(self.idle_s)).await;
@@ -100,7 +96,7 @@ impl Cycles {
     }
 }
 
-/// A meter reading, a withdrawal and a new summary.
+/// A note of its new input, a meter reading, a withdrawal and a new summary.
 async fn update(
     area: Area,
     cycle: u64,
@@ -109,6 +105,9 @@ async fn update(
     after: Duration,
 ) -> Result<()> {
     sleep(after).await;
+    area.session
+        .note_inputs(vec![cycle as u8; NOTE_BYTES])
+        .await?;
     area.session.declare(0, Default::default()).await?;
     area.session.withdraw(false, "its input changed").await?;
     let submission = Submission {
@@ -121,6 +120,15 @@ async fn update(
     Ok(area.session.submit(submission).await?)
 }
 
+/// The areas' polls and the schedulers' fetches, until the result is dropped.
+pub fn poll(areas: &[Area], scheduler: &Client) -> JoinSet<Result<()>> {
+    let mut pollers = JoinSet::from_iter(areas.iter().cloned().map(watch));
+    for _ in 0..SCHEDULERS {
+        pollers.spawn(prefetch(scheduler.clone()));
+    }
+    pollers
+}
+
 pub async fn watch(area: Area) -> Result<()> {
     let mut revision = 0;
     loop {
@@ -130,6 +138,7 @@ pub async fn watch(area: Area) -> Result<()> {
 
 async fn prefetch(scheduler: Client) -> Result<()> {
     let (mut revision, mut held) = (0, BTreeSet::new());
+    let bases = protocol::Bases::default();
     loop {
         let changes = scheduler.watch_changes(revision).await?;
         revision = changes.revision;
@@ -137,7 +146,9 @@ async fn prefetch(scheduler: Client) -> Result<()> {
             Basis::Summary { digest, .. } => held.insert(digest).then_some(digest),
             Basis::Fallback(_) => None,
         });
-        scheduler.fetch(&Vec::from_iter(new)).await?;
+        for some in Vec::from_iter(new).chunks(MAX_FETCH) {
+            bases.fetch(&scheduler, some).await?;
+        }
         sleep(PREFETCH_PAUSE).await;
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use ledger::{Begin, Enrol, Frozen, Terms, Verdict, Verification};
 use protocol::calls::Form;
@@ -24,7 +24,22 @@ pub const PERIODS: usize = 96;
 pub const WITHDRAWERS: usize = 20;
 
 pub fn name(area: usize) -> String {
-    format!("a{area:04}")
+    format!("a{area:05}")
+}
+
+/// As in a nation, one operator has a third of the areas, and 900 share the rest.
+pub fn enrolment(area: usize) -> Enrol {
+    let operator = if area.is_multiple_of(3) {
+        0
+    } else {
+        1 + area / 3 % 900
+    };
+    Enrol {
+        area: name(area),
+        operator: format!("operator-{operator}"),
+        terms: Default::default(),
+        fallback: Default::default(),
+    }
 }
 
 pub fn summaries(areas: usize, bytes: usize) -> Vec<Bytes> {
@@ -102,11 +117,7 @@ pub async fn start(
     let settings = Default::default();
     admin.call(Begin { start, settings }).await?;
     let join = async |index| {
-        let joining = enrol(
-            admin.clone(),
-            connect(Role::Area, &name(index))?,
-            name(index),
-        );
+        let joining = enrol(admin.clone(), connect(Role::Area, &name(index))?, index);
         if index < areas {
             joining.await
         } else {
@@ -145,14 +156,9 @@ pub struct Area {
     pub session: Session,
 }
 
-async fn enrol(admin: Client, client: Client, name: String) -> Result<Area> {
-    let enrol = Enrol {
-        area: name.clone(),
-        operator: "operator".into(),
-        terms: Default::default(),
-        fallback: Default::default(),
-    };
-    admin.call(enrol).await?;
+async fn enrol(admin: Client, client: Client, index: usize) -> Result<Area> {
+    admin.call(enrolment(index)).await?;
+    let name = name(index);
     let session = client.start(&name).await?;
     let area = Area {
         name,
@@ -263,19 +269,21 @@ pub fn on_plan(frozen: &Frozen) -> Schedule {
 pub async fn report_all(areas: &[Area], cycle: u64) -> Result<()> {
     all(areas
         .iter()
-        .map(|area| timed(report(area.clone(), cycle)))
+        .map(|area| timed(report(area.clone(), cycle).map_ok(drop)))
         .collect())
     .await
     .map(drop)
 }
 
-async fn report(area: Area, cycle: u64) -> Result<()> {
+/// Returns when its part came.
+pub async fn report(area: Area, cycle: u64) -> Result<Instant> {
     let delivery = area.client.await_delivery(&area.name, cycle).await?;
+    let came = Instant::now();
     let passed = Verification {
         verdict: Verdict::Passed,
         detail: String::new(),
         nearest_safe: None,
     };
     area.session.report(cycle, delivery.id(), 0, passed).await?;
-    Ok(())
+    Ok(came)
 }

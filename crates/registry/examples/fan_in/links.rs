@@ -17,7 +17,8 @@ const BURST: Duration = Duration::from_millis(3);
 pub struct Links(Arc<Mutex<State>>);
 
 struct State {
-    bytes_a_second: f64,
+    /// For each machine.
+    bytes_a_second: Vec<f64>,
     /// For each machine, outwards and inwards: when its link is free, and the bytes that have crossed.
     ends: Vec<[(Instant, u64); 2]>,
 }
@@ -26,13 +27,13 @@ impl Links {
     /// They have no limit at first.
     pub fn new(machines: usize) -> Self {
         Self(Arc::new(Mutex::new(State {
-            bytes_a_second: f64::INFINITY,
+            bytes_a_second: vec![f64::INFINITY; machines],
             ends: vec![[(Instant::now(), 0); 2]; machines],
         })))
     }
 
-    pub fn limit(&self, bytes_a_second: f64) {
-        self.0.lock().expect("no holder panics").bytes_a_second = bytes_a_second;
+    pub fn limit(&self, machine: usize, bytes_a_second: f64) {
+        self.0.lock().expect("no holder panics").bytes_a_second[machine] = bytes_a_second;
     }
 
     /// The MB that each machine has sent and received since the last call.
@@ -93,8 +94,8 @@ impl Links {
     /// When these bytes will have crossed both ends' links.
     fn book(&self, route: [usize; 2], bytes: usize) -> Instant {
         let state = &mut *self.0.lock().expect("no holder panics");
-        let takes = Duration::from_secs_f64(bytes as f64 / state.bytes_a_second);
         let [out, inward] = [0, 1].map(|way| {
+            let takes = Duration::from_secs_f64(bytes as f64 / state.bytes_a_second[route[way]]);
             let (free, count) = &mut state.ends[route[way]][way];
             (*free, *count) = (
                 (*free).max(Instant::now() - BURST) + takes,

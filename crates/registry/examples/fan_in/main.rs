@@ -4,6 +4,7 @@
 //! the disk alone. With `--etcd PROGRAM`, etcd takes the same burst.
 
 mod burst;
+mod calm;
 mod clients;
 mod cycles;
 mod etcd;
@@ -14,6 +15,7 @@ mod publish;
 mod remote;
 mod replay;
 mod servers;
+mod stand_ins;
 mod years;
 
 use std::path::{Path, PathBuf};
@@ -59,6 +61,8 @@ enum Mode {
     Replay(replay::Replay),
     /// Run whole cycles, and time the replicas' own part of them
     Cycles(cycles::Cycles),
+    /// Time a calm cycle's results and patches, from a whole fleet that stays connected
+    Calm(calm::Calm),
     /// Time publishing and a calm cycle's summaries, as if each process had a machine's link
     Publish(publish::Publish),
     /// Time a restart on a long history, and a wiped replica that copies it
@@ -95,6 +99,9 @@ fn main() -> Result<()> {
         }
         Some(Mode::Cycles(cycles)) => args.report("cycles", |folder| {
             runtime.block_on(cycles.run(folder, replicas, args.areas, bytes))
+        }),
+        Some(Mode::Calm(calm)) => args.report("calm", |folder| {
+            runtime.block_on(calm.run(folder, replicas, args.areas))
         }),
         Some(Mode::Publish(publish)) => args.report("publish", |folder| {
             runtime.block_on(publish.run(folder, replicas, args.areas))

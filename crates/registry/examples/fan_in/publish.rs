@@ -1,30 +1,30 @@
 //! Publishing, and a calm cycle's summaries, for a fleet too large to run: the time, and each link's bytes.
 //!
-//! Eight stand-in areas' summaries and setpoints are replayed under many names. Nothing is solved.
+//! Nothing is solved.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledger::{Begin, Enrol, Frozen, Stamp};
-use protocol::calls::{Form, MAX_FETCH, Offer, Receive, Upload, With};
-use protocol::{Client, Error, Member, Role, patch};
-use rand::{Rng, RngCore};
-use summary::{Basis, Digest, PERIOD, Schedule, Summary};
+use ledger::{Begin, Frozen};
+use protocol::calls::{Form, MAX_FETCH, Offer, Receive};
+use protocol::{Client, Member, Role};
+use summary::{Basis, Digest};
 
 use crate::Figures;
 use crate::burst::millis;
-use crate::fleet::{self, PERIODS, START};
+use crate::fleet::{self, START, name};
 use crate::links::Links;
 use crate::servers::Site;
+use crate::stand_ins::StandIns;
 
-const KINDS: usize = 8;
 const AREAS_AT_ONCE: usize = 200;
 /// As many calls as a scheduler has under way.
 const FETCHES_AT_ONCE: usize = 24;
+const THIN: f64 = 1.25e6;
 const CONTINGENCIES_TAKE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -44,10 +44,10 @@ pub struct Publish {
     /// Leave out the calm cycle, which doubles the disk space
     #[arg(long)]
     no_calm: bool,
+    /// Thin the leader's link to 10 Mbit/s as publishing begins
+    #[arg(long)]
+    thin_leader: bool,
 }
-
-/// One kind of area's summary for a cycle, and setpoints within it.
-type Day = (Summary, Vec<Vec<f64>>);
 
 struct Exchange {
     site: Site,
@@ -55,8 +55,7 @@ struct Exchange {
     /// Where clients reach the replicas.
     addresses: Vec<String>,
     areas: usize,
-    /// For cycles 1 and 2.
-    days: [Vec<Day>; 2],
+    stand_ins: Arc<StandIns>,
 }
 
 impl Publish {
@@ -79,11 +78,18 @@ impl Publish {
         let frozen = scheduler.close(1).await?;
         fetch(named(&frozen)).await?;
         exchange.settle(&scheduler).await;
-        let schedule = exchange.schedule(&frozen, (self.grid_megabytes * 1e6) as usize)?;
-        links.limit(self.megabytes_a_second * 1e6);
+        let schedule =
+            (exchange.stand_ins).schedule(&frozen, (self.grid_megabytes * 1e6) as usize)?;
+        let usual = self.megabytes_a_second * 1e6;
+        (0..=replicas).for_each(|machine| links.limit(machine, usual));
         if self.draft {
             scheduler.offer_draft(&frozen, schedule.parts()).await?;
             tokio::time::sleep(CONTINGENCIES_TAKE).await;
+        }
+        let leader = scheduler.survey(CONTINGENCIES_TAKE).await.leader();
+        let leader = leader.context("no leader")? as usize;
+        if self.thin_leader {
+            links.limit(leader, THIN);
         }
         links.take_counts();
         let (cpu_ms, began) = (servers.cpu_ms()?, Instant::now());
@@ -98,10 +104,7 @@ impl Publish {
             };
             scheduler.call(offer).await.map(drop)
         };
-        if let Err(error) = outcome.await {
-            println!("it can't be published: {error}");
-            return Ok(vec![servers.peak_memory()?]);
-        }
+        outcome.await.context("it can't be published")?;
         let published = millis(began.elapsed());
         let receive = Receive {
             area: name(0),
@@ -116,6 +119,7 @@ impl Publish {
         )
         .await?;
         let (served, cpu_ms) = (millis(began.elapsed()), servers.cpu_ms()? - cpu_ms);
+        links.limit(leader, usual);
         exchange.settle(&scheduler).await;
         let counts = links.take_counts();
         ensure!(
@@ -169,7 +173,7 @@ impl Exchange {
             site,
             links,
             areas,
-            days: [days(1)?, days(2)?],
+            stand_ins: StandIns::new()?.into(),
         };
         let admin = exchange.connect(Role::Admin, "admin")?;
         let members = (1..).zip(exchange.addresses.clone());
@@ -180,13 +184,7 @@ impl Exchange {
         let (start, settings) = (START, Default::default());
         admin.call(Begin { start, settings }).await?;
         let join = async |index| {
-            let enrol = Enrol {
-                area: name(index),
-                operator: "operator".into(),
-                terms: Default::default(),
-                fallback: Default::default(),
-            };
-            admin.call(enrol).await?;
+            admin.call(fleet::enrolment(index)).await?;
             let client = exchange.connect(Role::Area, &name(index))?;
             client.start(&name(index)).await?;
             anyhow::Ok(())
@@ -203,64 +201,17 @@ impl Exchange {
         self.site.connect_to(self.addresses.clone(), role, name)
     }
 
-    fn upload(
-        &self,
-        index: usize,
-        cycle: u64,
-        is_patch: bool,
-    ) -> Result<With<Upload, Option<Digest>>> {
-        let encode = |cycle: u64| {
-            let mut summary = self.days[cycle as usize - 1][index % KINDS].0.clone();
-            summary.area = name(index);
-            summary.encode_naming(Digest::of(b"a stand-in"))
-        };
-        let base = is_patch.then(|| encode(cycle - 1));
-        let payload = match &base {
-            Some(base) => patch::make(base, &encode(cycle))?,
-            None => encode(cycle),
-        };
-        let upload = Upload {
-            stamp: Stamp {
-                area: name(index),
-                incarnation: 1,
-                counter: cycle,
-            },
-            submission: fleet::submission(cycle, Bytes::from(payload)),
-        };
-        Ok(With(upload, base.map(|it| Digest::of(&it))))
-    }
-
     /// Gives the milliseconds that it took. Each area connects anew, to spare file descriptors.
     async fn submit_all(&self, cycle: u64, is_patch: bool) -> Result<f64> {
-        let threads = std::thread::available_parallelism()?.get();
-        let uploads = std::thread::scope(|scope| {
-            let some = |first| {
-                move || {
-                    Vec::from_iter(
-                        (first..self.areas)
-                            .step_by(threads)
-                            .map(|it| Ok((it, self.upload(it, cycle, is_patch)?))),
-                    )
-                }
-            };
-            let each = Vec::from_iter((0..threads).map(|first| scope.spawn(some(first))));
-            Result::<Vec<_>>::from_iter(
-                each.into_iter()
-                    .flat_map(|it| it.join().expect("none panics")),
-            )
-        })?;
+        let uploads = self.stand_ins.uploads(self.areas, cycle, is_patch)?;
         let began = Instant::now();
-        let submit = async |(index, upload): (usize, With<Upload, Option<Digest>>)| {
+        let submit = async |(index, upload)| {
             let client = self.connect(Role::Area, &name(index))?;
-            let own = client.clone();
-            // As an area does, if its replica can't use the patch.
-            match tokio::spawn(async move { own.call(upload).await }).await? {
-                Err(Error::Invalid(_)) => client.call(self.upload(index, cycle, false)?).await?,
-                outcome => outcome?,
-            };
-            anyhow::Ok(())
+            let stand_ins = self.stand_ins.clone();
+            let saving = async move { stand_ins.submit(&client, index, upload).await };
+            tokio::spawn(saving).await?.map(drop)
         };
-        (stream::iter(uploads)
+        (stream::iter(uploads.into_iter().enumerate())
             .map(submit)
             .buffer_unordered(AREAS_AT_ONCE)
             .try_collect::<()>())
@@ -275,28 +226,6 @@ impl Exchange {
             self.site.until_whole(client, id).await;
         }
     }
-
-    fn schedule(&self, frozen: &Frozen, grid_bytes: usize) -> Result<Schedule> {
-        let (plain, mut grid) = (fleet::on_plan(frozen), vec![0; grid_bytes]);
-        let mut parts = plain.parts().to_vec();
-        for (index, part) in parts.iter_mut().enumerate() {
-            part.setpoints = self.days[0][index % KINDS].1.clone();
-        }
-        rand::rng().fill_bytes(&mut grid);
-        let findings = serde_json::json!({
-            "ending": "optimal", "penalty": 0, "totals": summary::Violations::default(), "worst": []
-        });
-        Ok(Schedule::with_grid(
-            plain.header().clone(),
-            parts,
-            grid,
-            serde_json::from_value(findings)?,
-        ))
-    }
-}
-
-fn name(area: usize) -> String {
-    format!("a{area:05}")
 }
 
 fn named(frozen: &Frozen) -> Vec<Digest> {
@@ -305,25 +234,4 @@ fn named(frozen: &Frozen) -> Vec<Digest> {
         Basis::Fallback(_) => None,
     });
     digests.collect()
-}
-
-/// The second cycle's have moved on by a period, and have a new last one.
-fn days(cycle: u64) -> Result<Vec<Day>> {
-    let stand_in = |seed| synthetic::summaries::stand_in("a", 20.0, START, PERIODS, seed);
-    let day = |seed| {
-        let mut summary = stand_in(seed);
-        if cycle > 1 {
-            summary.periods.remove(0);
-            let mut last = stand_in(seed + 100).periods.swap_remove(0);
-            last.start += PERIOD * PERIODS as i32;
-            summary.periods.push(last);
-            return Ok((summary, Vec::new()));
-        }
-        let off_plan =
-            |it: &summary::Period| it.plan.map(|it| it + rand::rng().random_range(-1.0..1.0));
-        let wanted = Vec::from_iter(summary.periods.iter().map(off_plan));
-        let setpoints = dispatcher::complete(&summary, &wanted).context("no setpoints")?;
-        Ok((summary, setpoints))
-    };
-    (0..KINDS as u64).map(day).collect()
 }
