@@ -138,7 +138,10 @@ impl Appender {
 /// The whole fleet sends these together. A gate or a schedule waits for no group.
 fn comes_in_storms(command: &Command) -> bool {
     use Command::*;
-    matches!(command, Declare(..) | Withdraw(_) | Submit(..) | Report(_))
+    matches!(
+        command,
+        Declare(..) | Withdraw(_) | Submit(..) | Report(_) | NoteInputs(_)
+    )
 }
 
 impl From<ClientWriteError<Types>> for Unavailable {
