@@ -29,12 +29,17 @@ pub fn make(base: &[u8], bytes: &[u8]) -> io::Result<Vec<u8>> {
     Ok(patch)
 }
 
-/// The patch needn't be trusted. It must state its length, which may be `limit` at most.
-pub fn apply(base: &[u8], patch: &[u8], limit: usize) -> io::Result<Vec<u8>> {
+/// The length that it states for what it gives, which may be `limit` at most.
+pub fn length(patch: &[u8], limit: usize) -> io::Result<usize> {
     let length = get_frame_content_size(patch).ok().flatten();
     let length = length.filter(|&it| it <= limit as u64);
     let wrong = || io::Error::other(format!("a patch must state a length of {limit} at most"));
-    let mut bytes = Vec::with_capacity(length.ok_or_else(wrong)? as usize);
+    Ok(length.ok_or_else(wrong)? as usize)
+}
+
+/// The patch needn't be trusted. It gives no more than its [`length`].
+pub fn apply(base: &[u8], patch: &[u8], limit: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(length(patch, limit)?);
     let mut context = DCtx::create();
     context.ref_prefix(base).map_err(explain)?;
     context.decompress(&mut bytes, patch).map_err(explain)?;

@@ -29,7 +29,7 @@ use crate::limping::Limping;
 use crate::membership::Members;
 use crate::memory::MachineMemory;
 use crate::payloads::{
-    self, Fetcher, Missing, Patch, Purpose, Repair, Spreader, Stocktake, Stored,
+    self, Fetcher, Missing, Patch, Purpose, Repair, Spreader, Stocktake, Stored, Turn,
 };
 use crate::peers::{Former, Lanes, Peers};
 use crate::receipts::Receipts;
@@ -369,20 +369,20 @@ impl Replica {
         self.store((bytes, None), (purpose, None), cycle).await
     }
 
-    /// The same for a summary, which waits for its operator's turn. It may have come as a patch.
+    /// The same for a summary, in its operator's turn. It may have come as a patch.
     pub(crate) async fn store_summary(
         &self,
         bytes: (Bytes, Option<Patch>),
-        operator: &str,
+        turn: Turn,
         cycle: &Cycle,
     ) -> Result<Stored, Unavailable> {
-        (self.store(bytes, (Purpose::Summary, Some(operator)), Some(cycle))).await
+        (self.store(bytes, (Purpose::Summary, Some(turn)), Some(cycle))).await
     }
 
     async fn store(
         &self,
         bytes: (Bytes, Option<Patch>),
-        kind: (Purpose, Option<&str>),
+        kind: (Purpose, Option<Turn>),
         cycle: Option<&Cycle>,
     ) -> Result<Stored, Unavailable> {
         let membership = self.node.membership()?;

@@ -1,7 +1,5 @@
 //! The calls that end in a log entry, apart from publishing.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use ledger::{
     AddReadings, Close, Command, Cycle, Declare, Frozen, Ledger, Limits, Metering, Refusal, Reply,
@@ -15,12 +13,8 @@ use tokio::time::{Instant, timeout};
 use super::Visit;
 use super::access::allow;
 use super::limits::{Use, Write};
-use crate::Holding;
 use crate::barrier::PROMPT;
-use crate::payloads::{Patch, Stored};
-
-/// How long a patch waits for this disk to give its base.
-const BASE_LIMIT: Duration = Duration::from_millis(100);
+use crate::payloads::{Patch, Stored, Turn};
 
 impl Visit<'_> {
     pub async fn propose(
@@ -131,35 +125,42 @@ impl Visit<'_> {
         self.commit(set, Command::SetAlarms).await
     }
 
+    async fn turn_to_spread(self, bytes: usize) -> Turn {
+        let operator = self.service.account(self.caller).party.name;
+        self.replica.spreader.turn_to_spread(&operator, bytes).await
+    }
+
+    /// What a patch gives takes as much memory and work as any summary, so it waits for its turn while it is small.
+    ///
     /// The base can only be the area's own last summary, so a patch shows nothing of any other.
-    async fn unpatched(self, area: &str, base: Digest, patch: &[u8]) -> Result<Bytes, Error> {
+    async fn unpatched(
+        self,
+        area: &str,
+        base: Digest,
+        patch: &[u8],
+    ) -> Result<(Bytes, Option<Turn>), Error> {
         let last = self.replica.peek(|it| it.view(area)?.status.last_version);
         if last.is_none_or(|it| it.digest != base) {
             return Err(Error::invalid("the base is not the area's last version"));
         }
+        let length = patch::length(patch, MAX_SUMMARY_BYTES).map_err(Error::invalid)?;
+        let turn = Some(self.turn_to_spread(length).await);
         // The sender can do without it sooner than another replica or a store could give it.
-        let own = self.replica.fetcher.store.holdings(vec![base], usize::MAX);
-        let own = timeout(BASE_LIMIT, own)
-            .await
-            .ok()
-            .and_then(|it| it.ok()?.pop());
-        let Some(Holding::Intact(base)) = own else {
-            return Err(Error::invalid("this replica doesn't have the base at hand"));
-        };
-        let bytes = patch::apply(&base, patch, MAX_SUMMARY_BYTES);
-        self.charge(Use::RequestBytes(
-            bytes.as_ref().map_or(MAX_SUMMARY_BYTES, Vec::len),
-        ));
-        Ok(bytes.map_err(Error::invalid)?.into())
+        let base = self.replica.fetcher.store.at_hand(base).await;
+        let absent = || Error::invalid("this replica doesn't have the base at hand");
+        let base = base.ok_or_else(absent)?;
+        self.charge(Use::RequestBytes(length));
+        let bytes = patch::apply(&base, patch, length).map_err(Error::invalid)?;
+        Ok((bytes.into(), turn))
     }
 
     pub async fn submit(self, call: With<Upload, Option<Digest>>) -> Result<Done, Error> {
         let With(Upload { stamp, submission }, base) = call;
         self.check_is(&stamp.area)?;
         self.screen().await?;
-        let payload = match base {
+        let (payload, turn) = match base {
             Some(base) => (self.unpatched(&stamp.area, base, &submission.payload)).await?,
-            None => submission.payload.clone(),
+            None => (submission.payload.clone(), None),
         };
         let summary = Summary::decode(&payload).map_err(Error::invalid)?;
         self.check_is(&summary.area)?;
@@ -196,21 +197,24 @@ impl Visit<'_> {
         command.check_size()?;
         if !may_accept {
             // No gate opens again, so the log will refuse it, or find it a repeat.
+            drop(turn);
             return self.propose(command, None).await.map(|_| Done {});
         }
         let command = match self.vet(&submit, summary).await? {
             Ok(limits) => Command::Submit(submit, Some(limits)),
             Err(refusal) => {
+                drop(turn);
                 let reject = Command::Reject(submit.stamp, refusal.detail);
                 return self.propose(reject, None).await.map(|_| Done {});
             }
         };
         self.spend(Write::Upload(payload.len()))?;
         // A majority holds the bytes before the log hears of them.
-        let operator = self.service.account(self.caller).party.name;
-        let stored = self
-            .replica
-            .store_summary((payload, patch), &operator, &cycle);
+        let turn = match turn {
+            Some(turn) => turn,
+            None => self.turn_to_spread(payload.len()).await,
+        };
+        let stored = self.replica.store_summary((payload, patch), turn, &cycle);
         let stored = Some(stored.await?);
         self.propose(command, stored).await.map(|_| Done {})
     }

@@ -21,3 +21,4 @@ pub use stocktake::Stocktake;
 pub use unused::remove_unused_uploads;
 
 pub use crate::store::Purpose;
+pub use turns::Turn;

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use ledger::Cycle;
@@ -160,16 +159,20 @@ impl Spreader {
         turn
     }
 
-    /// Returns once a majority of the voters has synced the payload. A summary waits for its `operator`'s turn.
+    /// Waits until an operator may pass on a summary of so many bytes.
+    pub async fn turn_to_spread(&self, operator: &str, bytes: usize) -> Turn {
+        self.spreading.take(operator, bytes, bytes).await
+    }
+
+    /// Returns once a majority of the voters has synced the payload. A summary needs a `turn`.
     pub async fn spread(
         self: &Arc<Self>,
         voters: &[BTreeSet<ReplicaId>],
         (bytes, patch): (Bytes, Option<Patch>),
-        (purpose, operator): (Purpose, Option<&str>),
+        (purpose, turn): (Purpose, Option<Turn>),
         cycle: Option<&Cycle>,
     ) -> io::Result<Stored> {
         let size = bytes.len();
-        let turn = OptionFuture::from(operator.map(|it| self.spreading.take(it, size, size))).await;
         let patch = patch
             .filter(|it| it.is_worthwhile(size))
             .inspect(|it| self.patches.keep(it));

@@ -9,6 +9,7 @@ mod inventory;
 mod loose;
 mod pack;
 mod packs;
+mod reads;
 #[cfg(test)]
 mod tests;
 mod uploads;
@@ -24,26 +25,25 @@ use bytes::Bytes;
 use disk::{Disk, offload};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 pub use catalogue::lock;
 pub use index::INDEX_FOLDER;
 pub use inventory::{INVENTORY_FILE, Inventory};
 pub use packs::{Lengths, Packs, Source};
+pub use reads::READS_AT_ONCE;
 pub use uploads::Destination;
 
 use crate::vault::Verified;
 use crate::workers::Workers;
 use crate::{Tuning, WallClock};
+use reads::Reads;
 use writer::Writer;
 
 /// The folder of payloads, within a replica's state folder.
 pub const PAYLOAD_FOLDER: &str = "payloads";
 /// How many loose files are moved at a time, and the rest after each lot.
-/// Fewer than the threads for the disk, so that a sync never waits for one behind reads.
-pub const READS_AT_ONCE: usize = 24;
-
 const MOVE_AT_ONCE: usize = 32;
 const MOVE_PAUSE: Duration = Duration::from_millis(20);
 const RETRY: Duration = Duration::from_secs(10);
@@ -104,7 +104,7 @@ pub struct Store {
     writer: Arc<Writer>,
     /// Archive pages that wait for the next snapshot, each before the page that links to it.
     pages: Mutex<Vec<Payload>>,
-    reads: Arc<Semaphore>,
+    reads: Arc<Reads>,
     /// The latest uploads that any cycle may accept. The same bytes may be in old history too.
     awaiting_entries: Mutex<BTreeMap<Digest, Instant>>,
     /// What is being cleared just now. Lock `awaiting_entries` first.
@@ -141,7 +141,7 @@ impl Store {
             packs,
             checked: AtomicUsize::new(0),
             pages: Mutex::default(),
-            reads: Semaphore::new(READS_AT_ONCE).into(),
+            reads: Reads::new(),
             awaiting_entries: Default::default(),
             clearing: Default::default(),
         });
@@ -217,13 +217,22 @@ impl Store {
         if kept.iter().all(Option::is_some) {
             return Ok(kept.into_iter().flatten().collect());
         }
-        let turn = self.reads.clone().acquire_owned().await;
+        let turn = self.reads.begin().await;
         let stored = self.on_disk(move |packs, disk| {
             let _turn = turn;
             Ok(packs.holdings(disk, &digests, budget))
         });
         let both = kept.into_iter().zip(stored.await?);
         Ok(both.map(|(kept, stored)| kept.unwrap_or(stored)).collect())
+    }
+
+    /// A payload, unless this disk lacks it or has stalled.
+    pub async fn at_hand(&self, digest: Digest) -> Option<Bytes> {
+        let read = self.holdings(vec![digest], usize::MAX);
+        match self.reads.unless_stalled(read).await?.ok()?.pop()? {
+            Holding::Intact(bytes) => Some(bytes),
+            _ => None,
+        }
     }
 
     /// See [`Packs::absent`]. A page that waits for the next snapshot is not absent.

@@ -1,6 +1,7 @@
 use disk::{RealDisk, SimulatedDisk};
 use jiff::Timestamp;
 
+use super::reads::STALL;
 use super::*;
 
 const PACK_BYTES: u32 = 2000;
@@ -315,4 +316,23 @@ impl Disk for WithoutHoles {
         free_bytes() -> io::Result<u64>;
         spawn(work: Box<dyn FnOnce() + Send>) -> futures::future::BoxFuture<'static, ()>;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_base_is_awaited_behind_other_reads_but_not_from_a_stalled_disk() {
+    let (disk, all) = (Arc::new(SimulatedDisk::new(0)), payloads(0..500));
+    let (clock, mut workers): (WallClock, _) = (Box::new(Timestamp::now), Workers::default());
+    let tuning = Tuning::default();
+    let store = Store::open(disk.clone(), clock.into(), &tuning, &mut workers);
+    let store = store.await.unwrap();
+    store.put(all.clone(), Purpose::Page).await.unwrap();
+    disk.set_max_latency(STALL / 2);
+    let began = Instant::now();
+    let found = futures::future::join_all(all.iter().map(|it| store.at_hand(it.digest))).await;
+    assert!(began.elapsed() > 2 * STALL && found.iter().all(Option::is_some));
+
+    disk.set_hung(true);
+    let began = Instant::now();
+    assert_eq!(store.at_hand(all[0].digest).await, None);
+    assert_eq!(began.elapsed(), STALL);
 }
