@@ -24,6 +24,19 @@ A receipt's copies count for 8 s only, since nothing repairs a piece until an en
 
 A schedule of up to 32 areas goes whole, since pieces cost two more round trips.
 
+## A straggler
+
+A replica whose link has just thinned is dealt three pieces like any other, since it still answers pings. The schedule then waited for them.
+Now, once one replica has all that are left, it gets as long again as the others took, and at least 150 ms. Then those that have stored a piece are given its pieces too, and `Publish` follows them if they are first.
+That is three more pieces at most, and none if all replicas are about as slow. A limit for each piece would have repeated them all in a busy cluster.
+
+| `fan_in publish --no-calm --thin-leader`, three runs in turn on a busy machine | before | after |
+| --- | --- | --- |
+| published, s | 1.30, 2.69, 2.33 | 0.86, 0.98, 0.76 |
+| served by the thin replica too, s | 2.80, 3.04, 2.82 | 2.54, 2.40, 2.00 |
+
+With no fault it takes 0.2 s, so the floor of this rule is about 0.5 s. The second row is bounded by the thin link, and [is still open](bugs/thin-leader-delays-gate.md).
+
 ## Figures
 
 [The figures](../docs/figures/registry.md#publishing) compare the whole, pieces and a draft. The first measurements were lost, so those were made later, on a busy machine.

@@ -16,7 +16,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
-| [link-thins-after-fast-fetch](link-thins-after-fast-fetch.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
@@ -502,6 +501,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [unreadable-delivery-overwritten](unreadable-delivery-overwritten.md) | 1 | fixed |
 | [unseen-charge-gives-way-to-older](unseen-charge-gives-way-to-older.md) | 1 | fixed |
 | [unstated-supply-overloads](unstated-supply-overloads.md) | 1 | fixed |
+| [unused-renewal-lets-copy-renew](unused-renewal-lets-copy-renew.md) | 1 | fixed |
 | [unused-row-ends-wiped-hold](unused-row-ends-wiped-hold.md) | 1 | fixed |
 | [unused-row-erases-others-point](unused-row-erases-others-point.md) | 1 | fixed |
 | [unused-row-races-gateways-death](unused-row-races-gateways-death.md) | 1 | fixed |
@@ -1077,6 +1077,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [late-commit-publishes](late-commit-publishes.md) | 3 | a limit |
 | [later-periods-move-first-outputs](later-periods-move-first-outputs.md) | 3 | fixed |
 | [leap-switch-outranks-later-switch](leap-switch-outranks-later-switch.md) | 3 | fixed |
+| [link-thins-after-fast-fetch](link-thins-after-fast-fetch.md) | 3 | fixed |
 | [listed-rehearsal-stops-live](listed-rehearsal-stops-live.md) | 3 | fixed |
 | [little-play-refused](little-play-refused.md) | 3 | fixed |
 | [live-restore-overrules-delivery](live-restore-overrules-delivery.md) | 3 | fixed |

@@ -138,13 +138,13 @@ impl Visit<'_> {
         area: &str,
         base: Digest,
         patch: &[u8],
-    ) -> Result<(Bytes, Option<Turn>), Error> {
+    ) -> Result<(Bytes, Turn), Error> {
         let last = self.replica.peek(|it| it.view(area)?.status.last_version);
         if last.is_none_or(|it| it.digest != base) {
             return Err(Error::invalid("the base is not the area's last version"));
         }
         let length = patch::length(patch, MAX_SUMMARY_BYTES).map_err(Error::invalid)?;
-        let turn = Some(self.turn_to_spread(length).await);
+        let turn = self.turn_to_spread(length).await;
         // The sender can do without it sooner than another replica or a store could give it.
         let base = self.replica.fetcher.store.at_hand(base).await;
         let absent = || Error::invalid("this replica doesn't have the base at hand");
@@ -159,7 +159,11 @@ impl Visit<'_> {
         self.check_is(&stamp.area)?;
         self.screen().await?;
         let (payload, turn) = match base {
-            Some(base) => (self.unpatched(&stamp.area, base, &submission.payload)).await?,
+            Some(base) => {
+                let (whole, turn) =
+                    (self.unpatched(&stamp.area, base, &submission.payload)).await?;
+                (whole, Some(turn))
+            }
             None => (submission.payload.clone(), None),
         };
         let summary = Summary::decode(&payload).map_err(Error::invalid)?;
