@@ -11,6 +11,7 @@ import argparse
 import csv
 import itertools
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -21,6 +22,8 @@ MOST_CYCLES = 8
 STORMS, SHAPE = "storms.csv", "shape.csv"
 POWER_COLUMNS = {"bus": (2, 3, 4, 5), "gen": (1, 2, 3, 4, 6, 8, 9), "branch": (5, 6, 7)}
 REPLICA_PORT = 7000
+# The host of the areas that a pool runs.
+POOL = "pool"
 FIRST_STANDBY_PORT = 8000
 # The peak load with the areas', over a given case's.
 PEAK = 0.9
@@ -49,6 +52,9 @@ def arguments() -> argparse.Namespace:
         default=4,
         help="of the case's powers: 3,800 areas swing by 90 GW a day",
     )
+    parser.add_argument(
+        "--public", type=Path, help="a fleet of public_fleet.py, for a tenth of the areas"
+    )
     parser.add_argument("--gates", nargs="+", default=["ready", "ready", "calm"])
     parser.add_argument("--apart", type=float, default=100, help="seconds between storms")
     parser.add_argument("--replicas", nargs="+", required=True, metavar="HOST")
@@ -59,6 +65,9 @@ def arguments() -> argparse.Namespace:
         "--by-size", action="store_true", help="by default, each edge gets a stretch of neighbours"
     )
     placing.add_argument("--standby", metavar="HOST", help="stands by for the first of --edges")
+    placing.add_argument(
+        "--pool", action="store_true", help="leaves the first third to spread_pool.py"
+    )
     parser.set_defaults(secure=True, angles=None)
     return parser.parse_args()
 
@@ -121,12 +130,35 @@ def write_hosts(args: argparse.Namespace, areas: list[Path]) -> None:
     rows = [f"registry-{n},{host},{REPLICA_PORT}" for n, host in enumerate(args.replicas, 1)]
     rows += [f"scheduler-{n},{host}," for n, host in enumerate(args.schedulers, 1)]
     rows += [f"areas,{host}," for host in args.edges]
+    pooled = len(areas) // 3 if args.pool else 0
+    rows += [f"{area.name},{POOL}," for area in areas[:pooled]]
+    areas = areas[pooled:]
     for index, area in enumerate([] if args.by_size else areas):
         edge = index * len(args.edges) // len(areas)
         rows.append(f"{area.name},{args.edges[edge]},")
         if args.standby and edge == 0:
             rows.append(f"{area.name}@2,{args.standby},{FIRST_STANDBY_PORT + index}")
     write_rows(args.out / "hosts.csv", "process,host,port", rows)
+
+
+def swap_in(public: Path, out: Path) -> None:
+    """Replaces a tenth of the areas, spread evenly over those with no tie, and their storms."""
+    tied = {it["area"] for it in read_rows(out / "ties.csv")}
+    areas = sorted((out / "areas").iterdir(), key=lambda it: (len(it.name), it.name))
+    free = [it for it in areas if it.name not in tied]
+    donors = sorted((public / "areas").iterdir())[: len(areas) // 10]
+    forecasts = {}
+    for index, donor in enumerate(donors):
+        area = free[index * len(free) // len(donors)]
+        shutil.rmtree(area)
+        settings = shutil.copytree(donor, area) / "area.toml"
+        settings.write_text(re.sub(r"(?m)^id = .*", f'id = "{area.name}"', settings.read_text()))
+        # Its own first day comes last, so that every storm changes something.
+        days = [*sorted(public.glob(f"weather/{donor.name}-*.csv")), donor / "profiles.csv"]
+        forecasts[area.name] = itertools.cycle(days)
+    for row in read_rows(out / STORMS):
+        if row["event"] == "weather" and row["target"] in forecasts:
+            shutil.copy(next(forecasts[row["target"]]), out / row["value"])
 
 
 def generate(args: argparse.Namespace) -> None:
@@ -136,6 +168,8 @@ def generate(args: argparse.Namespace) -> None:
     subprocess.run([args.flexgate, "generate", *options], check=True)
     (args.out / "events.csv").rename(args.out / STORMS)
     (args.out / "profiles.csv").rename(args.out / SHAPE)
+    if args.public:
+        swap_in(args.public, args.out)
 
 
 def main() -> None:

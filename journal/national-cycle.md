@@ -63,3 +63,13 @@ A calm cycle's summaries waited 1.0 s at the median, and up to 4.5 s, for the re
 | Publishing and results | 3 s with a draft | Two round trips and a sync are about 0.1 s, and 3,800 reports about 0.5 s |
 
 So 20 s needs the summaries at the median machine's pace and 1.6 times as fast, with a solve at its roof. No one of those changes is enough.
+
+## The question for a third run
+
+No run has said what the machines do during each phase, and none has had a pool, public networks, a check of promises or a replay of outputs. One machine can't show these at 3,800 areas.
+
+- In each phase, are the machines computing, sending, on disk or waiting, and why are the last ones last?
+- Does a pool of eight separate hosts carry the largest operator's 1,266 areas, with a tenth of all areas from public networks?
+- What do a lost site, a thin link and a lost machine of the pool add at a storm's peak?
+
+The cluster has the same shape as before.

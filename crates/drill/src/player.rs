@@ -180,7 +180,7 @@ impl Player {
                 self.healed().await;
             }
             Action::Change { area, ref change } => {
-                self.stage.replay.lock().await.note_change(area, change);
+                (self.stage.replay.lock().await).note_change(area, change, crate::unix_ns());
                 self.stage.control.give(area, change)?;
             }
             Action::Deliver(target, ref file) => {
@@ -281,7 +281,7 @@ impl Player {
             if margin.is_some() {
                 stage.standard.note_wait(began.elapsed());
             }
-            stage.replay.lock().await.note_gate(cycle, excused);
+            (stage.replay.lock().await).note_gate(cycle, excused, crate::unix_ns());
             _ = closing.send((Instant::now(), left_out));
             let close = async {
                 if !stage.deliveries.lock().await.is_empty() {

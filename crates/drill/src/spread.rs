@@ -73,7 +73,7 @@ impl Spread {
         let settings = plant::Settings {
             start: self.layout.fleet.start()?,
             charge_noise: self.options.charge_noise,
-            keeps_outputs: false,
+            keeps_outputs: true,
         };
         let host = self.host(machine)?;
         let layout = &host.layout;
@@ -140,6 +140,18 @@ impl Spread {
         let stalled = stalled.or(stage.check_deliveries().await.err());
         files::append(&stage.control.host.layout.evidence().probes())?;
         take_notes(&stage, at, stalled, export).await
+    }
+
+    /// Puts the outputs that were given on this machine through a power flow, once the events that
+    /// began `at` are over. Returns how many sets passed.
+    pub async fn replay(self, at: Timestamp) -> Result<usize> {
+        let stage = self.stage()?;
+        let mut replay = stage.replay.lock().await;
+        let checked = replay.check_afterwards(&stage.control, at);
+        stage.patience.wait("the replay", checked).await?;
+        let wrong = &replay.findings.wrong_outputs;
+        ensure!(wrong.is_empty(), "{}", wrong.join("\n"));
+        Ok(replay.findings.outputs_replayed)
     }
 
     fn host(mut self, machine: &str) -> Result<Host> {

@@ -2,6 +2,7 @@
 //!
 //! It runs only once faults have healed, so it is no part of any timing.
 
+mod afterwards;
 mod flow;
 mod harm;
 mod outputs;
@@ -85,10 +86,10 @@ impl Replay {
         }
     }
 
-    /// Call it just before the area gets the file.
-    pub fn note_change(&mut self, area: usize, change: &Change) {
+    /// The area gets the file no earlier than `from_ns`.
+    pub fn note_change(&mut self, area: usize, change: &Change, from_ns: u64) {
         let mut input = self.inputs[area].last().cloned().unwrap_or_default();
-        input.from_ns = crate::unix_ns();
+        input.from_ns = from_ns;
         match change {
             Change::Forecast(file) => input.forecast = Some(file.clone()),
             Change::Network(file) => input.network = Some(file.clone()),
@@ -117,10 +118,10 @@ impl Replay {
         self.misled.clone()
     }
 
-    /// Call it just before the gate closes.
-    pub fn note_gate(&mut self, cycle: u64, excused: Option<BTreeSet<usize>>) {
+    /// The gate closes no earlier than `closing_ns`.
+    pub fn note_gate(&mut self, cycle: u64, excused: Option<BTreeSet<usize>>, closing_ns: u64) {
         let gate = Gate {
-            closing_ns: crate::unix_ns(),
+            closing_ns,
             excused,
             feeders: self.feeders.iter().map(|(feeder, _)| *feeder).collect(),
             aims: Vec::new(),
@@ -131,7 +132,7 @@ impl Replay {
 
     /// Call it when every gate has its results, and no fault is in force.
     pub async fn check(&mut self, control: &Control) -> Result<()> {
-        self.read_setpoints(control).await?;
+        self.read_setpoints(control, |_| true).await?;
         let (fleet, deadline) = (&control.host.layout.fleet, Instant::now() + SETTLING);
         let mut unsettled: Vec<_> = (0..fleet.areas.len()).collect();
         while !unsettled.is_empty() {
@@ -159,7 +160,10 @@ impl Replay {
             sleep(LOOK_AGAIN * u32::from(!unsettled.is_empty())).await;
         }
         let areas = (0..fleet.areas.len()).into_par_iter();
-        let earlier = |area| self.every_version(control, area);
+        let earlier = |area| {
+            let (versions, overruns) = control.plant.take_record(area);
+            self.every_version(fleet, area, &versions, overruns)
+        };
         for (replayed, wrong) in block_in_place(|| areas.map(earlier).collect::<Result<Vec<_>>>())?
         {
             self.findings.outputs_replayed += replayed;
@@ -172,8 +176,15 @@ impl Replay {
         Ok(())
     }
 
-    async fn read_setpoints(&mut self, control: &Control) -> Result<()> {
-        let aims_of = async |part: &Part| {
+    async fn read_setpoints(
+        &mut self,
+        control: &Control,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Result<()> {
+        let aims_of = async |(area, part): (usize, &Part)| {
+            if !is_wanted(area) {
+                return Ok(Vec::new());
+            }
             let bytes = match part.basis {
                 Basis::Summary { digest, .. } => payload(&control.client, digest).await?,
                 Basis::Fallback(_) => None,
@@ -201,7 +212,7 @@ impl Replay {
         for (cycle, gate) in gates.filter(|(_, gate)| gate.aims.is_empty()) {
             // The promises' checker reports a schedule that is lost.
             if let Ok(schedule) = control.client.schedule(cycle).await {
-                let parts = stream::iter(schedule.parts()).map(&aims_of);
+                let parts = stream::iter(schedule.parts()).enumerate().map(&aims_of);
                 gate.aims = parts.buffered(AREAS_AT_ONCE).try_collect().await?;
                 let harm = gate.harm(&control.host.layout.fleet, &schedule);
                 self.findings.harm_from_bad_input.extend(harm);

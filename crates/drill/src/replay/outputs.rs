@@ -13,6 +13,7 @@ use crate::control::Control;
 use crate::fleet::Fleet;
 use crate::layout::OUTPUTS;
 use crate::outputs::Outputs;
+use crate::plant::Told;
 
 /// The files that stand in for an area's own.
 #[derive(Clone, Default)]
@@ -84,14 +85,14 @@ impl Replay {
         Ok(())
     }
 
-    /// Returns how many versions had outputs, and what was wrong with them.
+    /// Returns how many versions had outputs, and what was `wrong` with them or before.
     pub(super) fn every_version(
         &self,
-        control: &Control,
+        fleet: &Fleet,
         area: usize,
+        versions: &[Told],
+        mut wrong: Vec<String>,
     ) -> Result<(usize, Vec<String>)> {
-        let fleet = &control.host.layout.fleet;
-        let (versions, mut wrong) = control.plant.take_record(area);
         let mut replayed = 0;
         for told in versions {
             let outputs = Outputs::read(&told.copy)?;

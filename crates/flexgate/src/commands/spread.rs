@@ -49,6 +49,11 @@ enum Step {
         #[arg(long)]
         export: bool,
     },
+    /// Afterwards, put the outputs that this machine's areas gave through a power flow
+    Replay {
+        /// When the events started
+        at: Timestamp,
+    },
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -60,6 +65,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Step::Form => spread.form().await,
             Step::Feed { host, at } => spread.feed(&host, at).await,
             Step::Conduct { at, export } => spread.conduct(at, export).await,
+            Step::Replay { at } => {
+                println!("{} sets of outputs passed.", spread.replay(at).await?);
+                Ok(())
+            }
         }
     })
 }

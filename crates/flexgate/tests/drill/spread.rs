@@ -66,6 +66,19 @@ fn hosts_that_share_only_a_start_time_play_a_storm() {
     let (at, _feeds) = feed(&rig, ["north", "south"]);
     rig.succeed(&step(&format!("conduct {at}")));
     assert_two_whole_cycles(&rig);
+
+    let told = std::fs::read_dir(rig.path("out/cluster/area-a001/told")).unwrap();
+    let first = told.map(|it| it.unwrap().path()).min().unwrap();
+    let outputs = std::fs::read_to_string(&first).unwrap();
+    let replay = step(&format!("replay {at}"));
+    let passed = rig.succeed(&replay);
+    let count: usize = passed.split(' ').next().unwrap().parse().unwrap();
+    assert!(count >= 6, "{passed}");
+    let mut rows = Vec::from_iter(outputs.lines().map(|it| Vec::from_iter(it.split(','))));
+    rows[1][2] = "99";
+    let planted = Vec::from_iter(rows.iter().map(|it| it.join(",") + "\n"));
+    std::fs::write(&first, planted.concat()).unwrap();
+    rig.refuse(&replay, "more than it can give");
 }
 
 #[test]
