@@ -74,7 +74,7 @@ def calls(out: Path, history: str) -> None:
             call = found.setdefault(f"{file.name} {line['call']}", {})
             call["sent" if "op" in line else "answered"] = line["at_ns"] / 1e9
             call.update((key, line[key]) for key in KEPT if key in line)
-    kept = [it for it in found.values() if it.get("op") != "heartbeat"]
+    kept = [it for it in found.values() if it.get("op") not in ("heartbeat", "withdraw")]
     (out / "calls.json").write_text(json.dumps(kept))
 
 

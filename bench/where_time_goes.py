@@ -113,7 +113,7 @@ def phases(machines: list[Machine], cycle: int, opened: float) -> list[Phase]:
         ends: dict[str, float] = {}
         for call in first.values():
             ends[call["on"]] = max(call["answered"], ends.get(call["on"], 0))
-        return Phase(name, since, ends, [] if op == "receive" else list(first.values()), awaited)
+        return Phase(name, since, ends or {"": since}, [] if op == "receive" else list(first.values()), awaited)
 
     results = of_areas("results", "report", won["sent"], np.inf, "the schedule")
     results.began = won["answered"]
@@ -138,7 +138,7 @@ def print_cycle(machines: list[Machine], cycle: int, found: list[Phase]) -> None
         print(f"| {phase.name} | {' | '.join(cells)} |")
     edges = [it for it in machines if it.role == "areas"]
     usual_s = np.median([it.summary_s for it in edges])
-    for phase in found[0], found[-1]:
+    for phase in filter(lambda it: it.calls, found):
         ran = [it for it in edges if it.name in phase.ends]
         used = {it.name: it.cpu_s(phase.began, phase.ends[it.name]) for it in ran}
         work = {it.name: used[it.name] * usual_s / it.summary_s for it in ran}
