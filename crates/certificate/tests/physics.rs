@@ -156,18 +156,28 @@ impl Case {
                     error += proof.edge(slot, other).error_mva * weight * others;
                 }
             }
+            let (network, [low, high]) = (&self.day.network, self.day.band);
+            let solve = |injections: &[Complex]| {
+                newton_at_rest(
+                    &self.day,
+                    &self.period,
+                    injections,
+                    low + (high - low) * along,
+                )
+                .expect("a proven blend has a solution")
+            };
             let mut injections = self.day.injections(&self.period, &outputs);
+            let as_forecast = (!self.period.uncertainty.is_empty()).then(|| solve(&injections));
             for (power, &radius) in injections.iter_mut().zip(&self.period.uncertainty) {
                 *power += Complex::from_polar(radius, self.random.random_range(0.0..7.0));
             }
-            let (network, [low, high]) = (&self.day.network, self.day.band);
-            let found = newton_at_rest(
-                &self.day,
-                &self.period,
-                &injections,
-                low + (high - low) * along,
-            )
-            .expect("a proven blend has a solution");
+            let found = solve(&injections);
+            if let Some(as_forecast) = as_forecast {
+                let moved = (found.exchange - as_forecast.exchange) * network.base_mva;
+                for (own, [down, up]) in [moved.re, moved.im].into_iter().zip(proof.misses) {
+                    assert!((-down..=up).contains(&own), "{own}: {:?}", proof.misses);
+                }
+            }
             // A proof by comparison networks has no edges. Its own tests judge its patches.
             let off = (found.exchange * network.base_mva - exchange).norm();
             let miss = f64::from(!self.day.is_compared()) * off / (error + proof.drift_mva);

@@ -15,7 +15,7 @@ pub(super) fn miss(day: &Day, proven: &ProvenTriangulation) -> Option<Miss> {
         return None;
     }
     let up = |mva: f64| (mva / STEP_MVA).ceil() * STEP_MVA;
-    let [p_mw, q_mvar] = proven.drifts.map(|ways| ways.map(up));
+    let [p_mw, q_mvar] = proven.misses.map(|ways| ways.map(up));
     // A bus's loads and plants may cancel here. That errs on the safe side, since the rest counts in full.
     let fixed: f64 = proven
         .figures

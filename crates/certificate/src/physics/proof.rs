@@ -49,6 +49,8 @@ pub struct Proof {
     pub drift_mva: f64,
     /// The most that it lowers and raises P, and then Q, against the same blend with no error. In MVA.
     pub drifts: [[f64; 2]; 2],
+    /// Another bound on the same, which stays small where the equations hardly contract. The verifier has no such bound, so limits go by the drifts.
+    pub misses: [[f64; 2]; 2],
     /// All of this has each regulator in the middle of its band. Anywhere else in it, the limits hold too
     /// and the exchange is within this much. The drifts include that.
     pub play_mva: f64,
@@ -113,6 +115,7 @@ impl Proof {
             edges: Vec::new(),
             drift_mva: abs(Complex::new(p, q)),
             drifts,
+            misses: drifts,
             play_mva,
             sectors: Some(sectors),
         }
@@ -204,20 +207,42 @@ impl Proof {
                 error_mva: error.max(0.0),
             }
         });
+        let (vertices, edges) = (Vec::from_iter(vertices), Vec::from_iter(edges));
+        // The exchange is the conjugate of the flow's negative.
+        let drifts = [[found.drift[0][1], found.drift[0][0]], found.drift[1]]
+            .map(|ways| ways.map(|way| base * f64::from(way.max(0.0))));
         Self {
             places: skeleton.places.clone(),
             pairs: skeleton.pairs.clone(),
-            vertices: vertices.collect(),
+            misses: misses(drifts, term(found.doubt), &vertices, &edges),
+            vertices,
             swings: swings.collect(),
-            edges: edges.collect(),
+            edges,
             sectors: None,
             play_mva: base * f64::from(found.play),
             drift_mva: base * (abs(found.doubt.0) + found.doubt.1),
-            // The exchange is the conjugate of the flow's negative.
-            drifts: [[found.drift[0][1], found.drift[0][0]], found.drift[1]]
-                .map(|ways| ways.map(|way| base * f64::from(way.max(0.0)))),
+            drifts,
         }
     }
+}
+
+/// With and without forecast error, a blend's exchange is within the same bound of one point, but
+/// for what the error adds. So the two differ by that, and twice the bound.
+fn misses(
+    drifts: [[f64; 2]; 2],
+    added: EdgeProof,
+    vertices: &[VertexProof],
+    edges: &[EdgeProof],
+) -> [[f64; 2]; 2] {
+    let of_vertices = vertices.iter().fold(0.0, |most, it| it.error_mva.max(most));
+    let of_edges = edges.iter().fold(0.0, |most, it| it.error_mva.max(most));
+    // The vertices' weights sum to 1, and the edges' to less than a half.
+    let spread = added.error_mva + 2.0 * of_vertices + of_edges;
+    [0, 1].map(|part| {
+        let own = [added.bend.re, added.bend.im][part];
+        let ways = [spread - own, spread + own];
+        [0, 1].map(|way| ways[way].max(0.0).min(drifts[part][way]))
+    })
 }
 
 /// The least disc that holds another, and 0.

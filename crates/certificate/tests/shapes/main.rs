@@ -280,10 +280,11 @@ fn shares_of_drift(seed: u64) -> Option<Vec<f64>> {
     state_errors(&mut period, random);
     let outputs = random_outputs(random, &day, &period);
     let cell = Cell([(); 3].map(|()| [outputs.clone(), outputs.clone()]));
-    let drifts = cell
+    // They are never above the drifts.
+    let misses = cell
         .prove(&day, &period, seed.is_multiple_of(4))
         .ok()?
-        .drifts;
+        .misses;
     let share = |(way, bound): (Complex, &f64)| {
         let reading = Reading::Exchange(way);
         let real = reading.at_worst(&day, &period, &outputs)?;
@@ -292,7 +293,7 @@ fn shares_of_drift(seed: u64) -> Option<Vec<f64>> {
     };
     let ways = [-Complex::ONE, Complex::ONE, -Complex::I, Complex::I];
     ways.into_iter()
-        .zip(drifts.as_flattened())
+        .zip(misses.as_flattened())
         .map(share)
         .collect()
 }

@@ -5,7 +5,8 @@ use std::f64::consts::TAU;
 use certificate::{Method, check_by};
 use dispatcher::{complete, dispatch, verify};
 use grid::testing::newton;
-use grid::{AreaFiles, Complex};
+use grid::{Area, AreaFiles, Complex, Conditions, ForecastError};
+use synthetic::{AreaKind, AreaSpec};
 
 use crate::feeder::{self, CHARGER};
 use crate::judge::{assert_safe, full, slice};
@@ -278,4 +279,37 @@ fn a_summary_says_how_far_the_stated_errors_move_the_exchange() {
         "{miss:?}"
     );
     assert!((0.055..0.065).contains(&miss.of_loads_mva), "{miss:?}");
+}
+
+/// The most that a street grid's `miss` is, over the sum of its stated errors.
+fn overstated(seed: u64) -> f64 {
+    let mut spec = AreaSpec::of_kind(AreaKind::CityMesh, seed, 1_200);
+    spec.forecast_error = Some(ForecastError {
+        load: 0.05,
+        solar: 0.1,
+    });
+    let area = Area::parse(&spec.files(24)).unwrap();
+    let day = area.day(&Conditions::new(area.forecast.start, 24)).unwrap();
+    let mut most = 0.0_f64;
+    for (index, own) in full(&day).unwrap().summary().periods.iter().enumerate() {
+        let (period, miss) = (day.period(index), own.miss.unwrap());
+        let stated = period.uncertainty.iter().chain(&period.shortfall);
+        let stated_mva = day.network.base_mva * stated.sum::<f64>();
+        let ways = miss.p_mw.into_iter().chain(miss.q_mvar);
+        most = ways.fold(most, |most, mva| most.max(mva / stated_mva));
+    }
+    most
+}
+
+#[test]
+fn a_miss_stays_bounded_where_a_street_grids_equations_hardly_contract() {
+    for times in [22, 35].map(overstated) {
+        assert!(times < 10.0, "{times}");
+    }
+}
+
+#[test]
+#[should_panic = "street-grids-overstate-miss"]
+fn a_street_grids_miss_is_of_the_size_of_its_stated_errors() {
+    assert!(overstated(35) < 3.0, "street-grids-overstate-miss");
 }
