@@ -113,7 +113,13 @@ def phases(machines: list[Machine], cycle: int, opened: float) -> list[Phase]:
         ends: dict[str, float] = {}
         for call in first.values():
             ends[call["on"]] = max(call["answered"], ends.get(call["on"], 0))
-        return Phase(name, since, ends or {"": since}, [] if op == "receive" else list(first.values()), awaited)
+        return Phase(
+            name,
+            since,
+            ends or {"": since},
+            [] if op == "receive" else list(first.values()),
+            awaited,
+        )
 
     results = of_areas("results", "report", won["sent"], np.inf, "the schedule")
     results.began = won["answered"]

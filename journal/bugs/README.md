@@ -21,6 +21,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
 | [room-omits-unused-energy](room-omits-unused-energy.md) | 3 | open |
 | [slow-link-blocks-handover](slow-link-blocks-handover.md) | 3 | open |
+| [street-grids-overstate-miss](street-grids-overstate-miss.md) | 3 | open |
 | [thin-leader-delays-gate](thin-leader-delays-gate.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
@@ -738,6 +739,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [mended-refusal-sticks](mended-refusal-sticks.md) | 2 | fixed |
 | [mending-misses-outputs](mending-misses-outputs.md) | 2 | fixed |
 | [misread-lets-new-faults-in](misread-lets-new-faults-in.md) | 2 | fixed |
+| [miss-blows-up-in-meshes](miss-blows-up-in-meshes.md) | 2 | fixed |
 | [missed-gate-hides-overload](missed-gate-hides-overload.md) | 2 | fixed |
 | [missing-result-no-alarm](missing-result-no-alarm.md) | 2 | fixed |
 | [misspelt-limit-ignored](misspelt-limit-ignored.md) | 2 | fixed |
