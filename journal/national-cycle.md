@@ -73,3 +73,30 @@ No run has said what the machines do during each phase, and none has had a pool,
 - What do a lost site, a thin link and a lost machine of the pool add at a storm's peak?
 
 The cluster has the same shape as before.
+
+## The third run
+
+It was `73cb5446` with `spread replay`, once: `many_machines.py --seed 90417 --operators 900 --public FLEET --pool --apart 110 --gates ready calm 30 30 30 30 ready calm`. [Where its time went](where-time-goes.md) has the phases.
+The host took up to half of some machines' cores, and one machine of the pool lost 20 to 50% throughout.
+
+| cycle | its fault, 12 s after the storm | whole | gate to published | gate to last result | on fallback | coarse |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, a storm | | 65.8 | 13.4 | 16.5 | 0 | 0 |
+| 2, calm | | 38.0 | 20.7 | 23.9 | 0 | 0 |
+| 3, a storm with a gate at 30 s | | 320.3 | 35.5 | 290.1 | 110 | 874 |
+| 4, the same | The leader's site is cut off | 211.2 | 135.2 | 180.9 | 3,023 | 238 |
+| 5, the same | A replica's link has 10 Mbit/s | 100.8 | 20.4 | 44.9 | 3,800 | 0 |
+| 6, the same | A machine of the pool loses power | 90.7 | 49.0 | 60.6 | 120 | 987 |
+| 7, a storm | The pool has seven machines | 287.7 | 88.1 | 99.6 | 0 | 0 |
+| 8, calm | The same | 64.4 | 15.1 | 16.9 | 0 | 0 |
+
+`recheck` found all eight promises kept. The replay passed 35,578 sets of outputs of the 2,534 areas outside the pool, and ran out of patience before it had judged the pool's.
+
+It says little about the faults, since the cycles without any went badly too:
+
+- **Cycle 7's solve was ruined by one area's [absurd `miss`](bugs/miss-blows-up-in-meshes.md).** Cycle 4's took longer still, on both schedulers and after the site was back. We suspect the same cause, but its first solve's log doesn't say. It lasted into the next storm, so that storm's areas went stale, and cycle 5's gate was overdue when it opened.
+- **A few areas that withdrew after the gate cost a second solve from cold,** in cycles 3, 4 and 6. They were on the starved machine.
+- **Eight areas there did nothing for 100 to 350 s,** which set cycle 3's last result.
+- The calm solve began from cold, because the rehearsal's last period was just over its limit of 1%.
+- Of the dead machine's 158 areas, 52 had outputs again within 8 s, 138 within 13 s, and all within 28 s.
+- Reading every summary back took six minutes, since the registry rations searches.
