@@ -14,7 +14,7 @@ use crate::direction::hold_to_one_way;
 use crate::incumbent::Incumbent;
 use crate::joint::{Joint, Waypoint};
 use crate::leads::Listener;
-use crate::margin::{Lack, Margins, Voltages, margins};
+use crate::margin::{Lack, Margins, Voltages, foreseen, margins};
 use crate::roster::Roster;
 use crate::search::{descend, resume};
 use crate::secure::{Memory, Watch, audit, discount_limits, has_carried_limits, mend};
@@ -121,7 +121,12 @@ impl Start {
     /// A schedule with no violation, if one solve finds it soon. If it is as good as the rehearsal's, also the room that that lacked.
     pub fn finish(&self, task: Attempts, haste: Hurry) -> Option<(Outcome, Option<Lack>)> {
         let problem = task.problem;
-        let outcome = self.solve(task, &self.margins(problem)?, haste)?;
+        let mut margins = self.margins(problem)?;
+        // So early a dispatch says less of the room that will be needed than the plans' does.
+        if self.is_early() && self.setting.is_slow {
+            margins = foreseen(problem, haste);
+        }
+        let outcome = self.solve(task, &margins, haste)?;
         let standard = self.standard.clone();
         let standard = standard.unwrap_or_else(|| Standard::without_rehearsal(problem).into());
         let is_met = standard.is_met_by(&outcome, problem.grid.is_large());
@@ -161,6 +166,7 @@ impl Start {
                 None => self.clone(),
             };
             let mut found = resume(&roster, joint, incumbent, self.patience, haste)?;
+            let own = found.start.take().unwrap_or(own);
             found.start = (straight::suits(day) && day.has_margins()).then(|| Self {
                 setting: Setting::of(day).into(),
                 ..own
@@ -207,6 +213,8 @@ impl Start {
             let outlooks = self.conditions(crew, problem, margins);
             let mut day = Day::new(crew, grid, rules, &outlooks, areas, 1.0);
             day.listener = listener.map(|it| (it, areas));
+            // A further solve should not have to go back so far.
+            day.leaves_start = self.is_early() && self.setting.is_slow && day.has_margins();
             work(&day)
         })
     }

@@ -80,6 +80,16 @@ impl Storm {
         head_start
     }
 
+    /// Also returns how often the rehearsal asked whether to stop.
+    fn stopped_after(&self, most: usize) -> (HeadStart, usize) {
+        let asked = AtomicUsize::new(0);
+        let head_start = self.rehearsed(0.0, &|| match asked.fetch_add(1, Relaxed) < most {
+            true => Haste::None,
+            false => Haste::Cancelled,
+        });
+        (head_start, asked.into_inner())
+    }
+
     /// Returns that solve, and the one from nothing.
     fn solve_from(&self, head_start: HeadStart) -> [Outcome; 2] {
         let leads = [
@@ -193,12 +203,19 @@ fn a_cycle_that_is_frozen_again_goes_on_from_its_first_solve() {
             ..Miss::default()
         });
     }
-    let (mut storm, head_start) = (Storm::new(fleet, 0), Arc::<HeadStart>::default());
-    let leads = Leads::default().with_head_start(head_start.clone());
-    let first = storm.fleet.solve_sets_from(&storm.sets, &leads, 2, AT_EASE);
-    storm.fleet.outlooks[0].load *= 1.002;
-    let [own, cold] = storm.solve_from(head_start.copy());
-    assert!(!first.is_resumed && own.is_resumed && own.steps < cold.steps);
+    let storm = Storm::new(fleet, 0);
+    let all = storm.stopped_after(usize::MAX).1;
+    // However little its rehearsal had done.
+    (0..12).into_par_iter().for_each(|part| {
+        let head_start = Arc::new(storm.stopped_after(part * all / 12).0);
+        let leads = Leads::default().with_head_start(head_start.clone());
+        storm.fleet.solve_sets_from(&storm.sets, &leads, 2, AT_EASE);
+        let [own, cold] = storm.solve_from(head_start.copy());
+        assert!(
+            own.is_resumed && 4 * own.steps < 3 * cold.steps,
+            "{part}: {own}\n{cold}"
+        );
+    });
 }
 
 #[test]
@@ -230,18 +247,10 @@ fn a_false_plan_a_new_forecast_new_equipment_or_many_fallbacks_leave_the_solve_f
 fn whenever_the_gate_stops_a_rehearsal_what_it_left_is_sound() {
     let secure = Storm::new(enlarged(meshed(2), 3), 0);
     for storm in [storm(3), secure] {
-        let stopped_after = |most: usize| {
-            let asked = AtomicUsize::new(0);
-            let head_start = storm.rehearsed(0.0, &|| match asked.fetch_add(1, Relaxed) < most {
-                true => Haste::None,
-                false => Haste::Cancelled,
-            });
-            (head_start, asked.into_inner())
-        };
-        let all = stopped_after(usize::MAX).1;
+        let all = storm.stopped_after(usize::MAX).1;
         let resumed = (0..12)
             .into_par_iter()
-            .filter(|part| storm.solve_from(stopped_after(part * all / 12).0)[0].is_resumed);
+            .filter(|part| storm.solve_from(storm.stopped_after(part * all / 12).0)[0].is_resumed);
         assert!(resumed.count() > 0);
     }
 }
