@@ -98,6 +98,7 @@ The [docs](../README.md) describe the present.
 | | [proofs-after-a-restart](proofs-after-a-restart.md) | Proofs that outlast a restart |
 | | [quick-verification](quick-verification.md) | Verifying only what has changed |
 | | [around-the-summary](around-the-summary.md) | A calm cycle, around the summary |
+| | [area-profile](area-profile.md) | Where an area's time goes, and what follows a storm |
 | | [early-gates](early-gates.md) | When to make a coarse summary |
 | | [turns](turns.md) | Many areas on one machine |
 | | [ties](ties.md) | Ties that switch while an area isn't listening |

@@ -65,7 +65,16 @@ They give the savings in the last three cycles, in percent against that build wi
 The levelling was the cause, and a finer threshold didn't mend it. We did not isolate whether the later periods or their 90% of power cost more. Later periods had also been kept down to 75% of a fresh proof's energy.
 That saved only 0.1 period a cycle, so it went too. [The shared periods are kept as a patch.](alternatives/levelling-shared-periods.patch)
 
-With no end charges the last row has the first row's rules, so its −0.7 is the measure's own noise: runs part once a store reaches a limit. The measure has two more flaws.
+Seed 23 was unseen, and ran once in each form. Against `3ab0db88` itself, over the storm and six calm cycles:
+
+| | savings | the summed area | the worst area, in any cycle |
+| --- | --- | --- | --- |
+| No end charges | 0.0 to +0.4% | −0.1 to 0.0% | −0.5% |
+| End charges | −0.3 to +0.5% | 0.0 to +0.1% | −2.4% |
+
+On seed 11 against `3ab0db88`, one cycle's savings with end charges are still 0.7% lower, and one area is 4% smaller in single cycles. Both are of the size of the noise below.
+
+With no end charges the last row of the switches' table has its first row's rules, so its −0.7 is the measure's own noise: runs part once a store reaches a limit. The measure has two more flaws.
 
 - **It judges every eighth period, the first among them.** When a schedule has run a store to its limit, the first period's set can halve. That shows as a loss of 4 to 5%, also between two runs with the same rules, while the mean of all 96 periods moves by 0.5%.
 - **Savings are those still to come.** Over ten cycles the run with shared periods paid 350 less for its followed periods, and imported 9 MWh less. By our estimate, with stored energy at 50 a MWh, the two runs then stood level.

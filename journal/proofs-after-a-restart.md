@@ -23,7 +23,7 @@ The lanes and the layouts are left out. They are most of the bytes, and the firs
 With 24 areas on four busy cores, every area took up all 96 periods. All full summaries were saved 1.9 to 3.1 s after the restart, which was 0.33 to 0.38 of a storm, in two runs. The aim was a quarter.
 
 With 380 areas on another machine, the restart seemed to take as long as a storm: 17.6 to 18.3 s in three runs. We guessed that no notes were taken up. **The benchmark was timing itself:** it killed one area after another, and waited for each.
-In a run of 380 small areas, all took up 96 periods, and the kills took 25.0 of 25.9 s. With all killed at once, 48 areas on five shared cores took 0.33 and 0.27 of a storm, in two runs. **So the quarter is still missed.**
+In a run of 380 small areas, all took up 96 periods, and the kills took 25.0 of 25.9 s. With all killed at once, 48 areas on five shared cores took 0.27 to 0.37 of a storm, in five runs. **So the quarter is still missed.**
 
 Such a restart costs an area 120 ms, where a storm costs about 500. The summary has 29, the kernel 25, the allocator 15, parsing the input and the old outputs 16, and judging the running period's outputs 9. No step has a tenth of it to give.
 
