@@ -31,7 +31,7 @@ An idle area takes 1.5 ms a second, which for 125 areas is 2.4% of eight cores.
 
 - **What follows a storm is the search for the later periods' cheapest outputs.** It starts after a lull of 2 s, and gives way to every summary and verification. It also runs after each calm cycle, so it is probably what looked like idle load.
   Its size here is two fifths of a storm, so it explains only part of the national run's 35 s, which we didn't profile. The search itself is 197 ms: the market 77, proofs 73, and rows and flows 32.
-- **A later storm also finds outputs in force,** and must mend the running period's for the new forecast. That is usually 20 ms, but it was 3.2 s for one area, which made it 14% of the third storm.
+- **A later storm also finds outputs in force,** and must mend the running period's for the new forecast. That is usually 20 ms, but it was 3.2 s for one area, which was a tenth of the whole third storm.
 - **After the gate,** an area now makes the first period cheap before it reports, which is 10 of verification's 27 ms. In two pairs of runs, the areas used 2.3 and 2.2 CPU-s from the schedule to the last result, where 0.5.0's used 2.1 and 1.6.
   That is about 0.1 s for 380 areas on 32 cores. So most of the second that was lost there is not the areas' work.
 
