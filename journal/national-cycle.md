@@ -100,3 +100,7 @@ It says little about the faults, since the cycles without any went badly too:
 - The calm solve began from cold, because the rehearsal's last period was just over its limit of 1%.
 - Of the dead machine's 158 areas, 52 had outputs again within 8 s, 138 within 13 s, and all within 28 s.
 - Reading every summary back took six minutes, since the registry rations searches.
+
+## The question for a fourth run
+
+The solve now goes on from a calm rehearsal and from a first solve, and `miss` is bounded. Does the real fleet show those gains, in the first run's own shape and beside 0.5.0? And what does a storm take on 40 machines of two cores?
