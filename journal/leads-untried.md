@@ -15,6 +15,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Pool | A new standby's machine came back empty while it was being filled. The area then answered only 202 for a minute, and `drain --empty` gave up, before it recovered by itself | Seen once |
 | | Renewal of a certificate after both copies have moved, and a registry that is restored under a pool | Not tried |
 | Fetching | If both schedulers' links fall to 3 Mbit/s with 35 MB on their way, small areas can still fall back at that gate. [At 10 Mbit/s none does](bugs/link-thins-after-fast-fetch.md) | Seen in one run of two |
+| Replicas | One replica with about one core and 10,000 clients never published its schedule, and [passed its bound on memory](registry-in-a-calm-cycle.md#ten-thousand-clients). The gate's work has no priority over small calls | Seen once |
 | Sets | Two small random areas with curves were refused though the referee found them feasible, and a third's refusal took 15 s | Seen |
 | Outputs | `devices.csv` lacks the mark `unscheduled` on rows that have it in `now.csv` | Seen |
 | Redispatch | A plant with a `price_up` of −20 and a `price_down` of 20 left the solve `stopped`, 5% above its bound | Seen once |
