@@ -132,6 +132,7 @@ The [docs](../README.md) describe the present.
 | | [transmission](transmission.md) | The transmission grid's model |
 | | [solve](solve.md) | The solve's roofline, and starting before the gate |
 | | [head-start](head-start.md) | Rehearsing the day before its gate |
+| | [calm-solve](calm-solve.md) | The national solve in a calm cycle, and the scheduler's memory |
 | | [redispatch](redispatch.md) | Starting from the market's plans |
 | | [orders](orders.md) | Orders, and what the desk is told |
 | | [least-violation](least-violation.md) | One strict solve, and local damping for national grids |

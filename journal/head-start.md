@@ -144,7 +144,7 @@ The check's vectors take 4.0 steps where their trials need 2.8. Grouping trials 
 
 ## Not done
 
-- **A calm cycle has no head start to speak of.** Its rehearsal shares the cores with preparing the sets, and the gate's solve goes on from wherever it had got to.
+- **A calm cycle has no head start to speak of.** Its rehearsal shares the cores with preparing the sets, and the gate's solve goes on from wherever it had got to. [A later try](calm-solve.md) didn't change that.
 - **A congested day whose margins cost a contingency is still solved five times or more,** unless a rehearsal has had the minutes to end.
 - **The guards still don't settle on 9,241 buses.** Nothing here was aimed at that, and no whole solve was run.
 - A solve for fresh limits trusts its other guards, and so finds a collapse late. On 1,354 buses one ran to 70 steps, and was then discarded.

@@ -45,6 +45,19 @@ is a third wider than its P alone. A tighter bound in the proof, or a limit that
 
 A day with a violation is solved with no margins too, and so is one with an unsecured contingency. That is now the rule for every fleet with errors, so from 500 buses it is skipped if the last cycle left the same contingencies unsecured.
 
+### It can lower the savings too
+
+Benchmarks later showed 5 to 10% less saved than on 0.5.0, so "the areas save as much" was true only of that seed. We solved the first cycle of 0.5.0's generated fleets once each, from `73cb5446`'s summaries, with and without their misses.
+
+| areas, seed | saved with room | without | by 0.5.0 | the day's cost with room |
+| --- | --- | --- | --- | --- |
+| 96, 7 | 107,412 | 108,425 | 108,553 | +5.9% |
+| 380, 7 | 376,856 | 415,643 | 415,500, after a storm | +7.9% |
+| 380, 4242 | 390,677 | 401,201 | not run | +9.9% |
+
+**So the room is the cause, and not the sets:** without it, the savings are 0.5.0's to about 0.1%. On seed 4242 it took 2.6% here, against the 5.1% that was measured after a storm. That day is also solved twice for room, in 8.3 CPU-s against 3.5.
+The plans are made to keep the room too, and their cost rises a little less than the schedule's.
+
 ## Voltages
 
 Voltages had no room at first ([the bug](bugs/stated-error-passes-voltage-limit.md)). The idle grid can't give theirs, since on a line with little resistance a voltage answers to P only through the flow that is there already.
