@@ -22,16 +22,17 @@ COARSE, FULL, UNCERTIFIED = 1, 2, 4
 # The version of an area that can make no summary.
 NONE = 0
 REST_S = 20
-# Stops a machine for that share of every 20 ms, as a host that takes its cores would.
+# Stops a machine for that share of every 200 ms, as a host that takes its cores would. Each stop wakes
+# every thread, so more frequent ones would take far more than their share.
 THIEF = """
 import os, signal, sys, time
 machine, share = int(sys.argv[1]), float(sys.argv[2])
 signal.signal(signal.SIGTERM, lambda *_: (os.killpg(machine, signal.SIGCONT), sys.exit()))
 while True:
     os.killpg(machine, signal.SIGSTOP)
-    time.sleep(0.02 * share)
+    time.sleep(0.2 * share)
     os.killpg(machine, signal.SIGCONT)
-    time.sleep(0.02 * (1 - share))
+    time.sleep(0.2 * (1 - share))
 """
 
 
@@ -114,7 +115,8 @@ class Bench:
             return 1 - (spent[3] + spent[4]) / sum(spent)
 
         for _ in range(REST_S):
-            if busy() < 0.15:
+            # Sixty idle copies take a third of a core.
+            if busy() < 0.5:
                 return
 
     def storm(self, name: str) -> float:
