@@ -22,8 +22,8 @@ COARSE, FULL, UNCERTIFIED = 1, 2, 4
 # The version of an area that can make no summary.
 NONE = 0
 REST_S = 20
-# Stops a machine for that share of every 200 ms, as a host that takes its cores would. Each stop wakes
-# every thread, so more frequent ones would take far more than their share.
+# Stops a machine for that share of every 200 ms, as a host that takes its cores would.
+# Each stop wakes every thread, so more frequent ones would take far more than their share.
 THIEF = """
 import os, signal, sys, time
 machine, share = int(sys.argv[1]), float(sys.argv[2])

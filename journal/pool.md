@@ -40,11 +40,11 @@ Its random faults then caught none of three planted bugs in 16 seeds each. So it
 
 A model tester then ran real processes against the manual. Its worst find was [that a removed machine could claim an area](bugs/removed-machine-claims-lone-area.md): my wrong guess was that one machine needed no homes.
 It also found [holds at handovers](bugs/note-ahead-holds-successor.md), [a meter's log that wasn't sent](bugs/restored-standby-lacks-meter-log.md), [litter in tar files](bugs/tar-litter-costs-area.md),
-and handovers that [a 409](bugs/old-409-blocks-handover.md), [a busy feed](bugs/busy-feed-blocks-handover.md) or [a slow link](bugs/slow-link-blocks-handover.md) blocked. The last is open. [A gateway's outputs](bugs/gateway-invalid-at-handover.md) no longer turn invalid at a handover.
+and handovers that [a 409](bugs/old-409-blocks-handover.md) or [a busy feed](bugs/busy-feed-blocks-handover.md) blocked. The last is open. [A gateway's outputs](bugs/gateway-invalid-at-handover.md) no longer turn invalid at a handover.
 
 ## A handover that seemed to lose the outputs
 
-Just after the first fixes for the 409 and the busy feed, `handover-ignores-standbys-refusal` failed in two of three CI runs: the successor had no outputs, and a line was at 150%. We blamed the fixes, and undid them. That was wrong.
+Just after the first fixes for the 409 and the busy feed, `handover-ignores-standbys-refusal` failed in two of three CI runs: the successor had no outputs, and a line was at 150%. We blamed the fixes, and undid them. They weren't the cause, though the second had [another fault](bugs/busy-feed-blocks-handover.md).
 
 The script gave the active copy a list, slept for 1 s, and gave the standby a cut list of the same revision. On a starved machine the cut one got there first, so each copy kept other bytes.
 That revision then counts as invalid at both, as [the manual](../docs/standby.md#delivering-to-a-pair) says, and the area held **before the handover began**. We had guessed this, and dismissed it because an invalid list gets 422. But a disputed one gets 409, which is what the script expected.
@@ -78,4 +78,16 @@ An area's work is the processor time of its last whole summary, times its machin
 - The storm with a dead machine took 0.97 times the whole pool's. The cores predict 1.14, and the host was busy in that run, so the figure shows only that the loss is spread.
 - Draining and restarting all eight took 78 s, with four gates between, no gap and no area without a summary.
 - A machine that was killed early in a storm left no area without a summary 12 s later, though 224 were coarse.
-- **Its areas' outputs took up to 29.6 s in that run.** The benchmark's schedule was for a period over 15 minutes away, whose outputs queue among the summaries. It now schedules the next period, as a live exchange does. With that, 15 areas on three machines of one core had outputs within 9.3 s, of which the registry waits 8 for silence. It was not run again with 240.
+- Its areas' outputs took up to 29.6 s in that run, for the reason below.
+
+## Outputs after a loss in a storm
+
+The registry waits 8 s for silence, so that is the floor. A successor must then judge the rows that it has inherited, which takes a few power flows. For a period over 15 minutes off, that search queued behind every summary.
+The rule is there so that no stream of input can starve the summaries. But inherited rows are judged once, so their search is now an errand: after verifications, and before coarse summaries.
+The benchmark had been changed to schedule the next period, which hid this. It uses a far one again.
+
+With 60 areas of 150 to 600 buses on three machines of one core, one run each, the last outputs came after 21.2 s before the change and 8.7 s after it. Twelve seconds after the loss, 4 areas had no summary before, and none after.
+[The figures for 240 areas](../docs/figures/pool.md) are worse in one run of three. Its storms were twice as slow as in the run before, on a host that had other work, and we didn't find out more.
+
+Stopping a machine of one core and 60 processes 50 times a second left it about a fifth of its speed, since each stop wakes every thread. The benchmark now stops it five times a second.
+The earlier figures for a machine "at 60%" probably had a slower one than that.

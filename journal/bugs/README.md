@@ -13,6 +13,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | --- | --- | --- |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
+| [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
@@ -20,7 +21,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
 | [room-omits-unused-energy](room-omits-unused-energy.md) | 3 | open |
-| [slow-link-blocks-handover](slow-link-blocks-handover.md) | 3 | open |
 | [street-grids-overstate-miss](street-grids-overstate-miss.md) | 3 | open |
 | [thin-leader-delays-gate](thin-leader-delays-gate.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
@@ -980,7 +980,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [autumn-hour-stops-meter](autumn-hour-stops-meter.md) | 3 | fixed |
 | [backlog-keeps-new-proofs-from-store](backlog-keeps-new-proofs-from-store.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
-| [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 3 | fixed |
 | [buyer-waits-for-sellers-files](buyer-waits-for-sellers-files.md) | 3 | fixed |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | fixed |
 | [calm-savings-drift](calm-savings-drift.md) | 3 | fixed |

@@ -2,6 +2,7 @@
 
 The area must move, with no gap in its outputs. `--control` has no feed.
 With `--far` the machines are 300 ms apart, so each forecast is replaced before it has crossed.
+Only that is listed, since a quick machine may end a summary between two forecasts.
 """
 
 import itertools

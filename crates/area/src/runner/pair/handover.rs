@@ -28,15 +28,11 @@ const UNFIT_FOR: Duration = Duration::from_secs(5);
 const REST: Duration = Duration::from_mins(1);
 /// If the summary doesn't answer the successor's input, it needs this long before a gate to save another.
 const CLEAR_OF_GATE: SignedDuration = SignedDuration::from_mins(1);
-/// How long it waits for a summary that is being made. Under a busy feed, that may never end.
-const SUMMARY_WAIT: Duration = Duration::from_secs(10);
 
 /// Returns once the other copy runs the area, with outputs and with a summary if `own` had one. Says
 /// whether `own` was active.
 pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duration) -> Result<bool> {
     let (deadline, mut had_summary) = (Instant::now() + limit, None);
-    // The cycle whose summary it waits for, and since when.
-    let mut awaited = None::<(u64, Instant)>;
     let mut advance = async || {
         let ours: CopyStatus = own
             .call(Request::Look)
@@ -84,12 +80,9 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
             !is_near && view.cycle.closed_at.is_none() && view.owed.is_empty(),
             "a gate is near, or its schedule has yet to be verified"
         );
-        awaited.take_if(|it| it.0 != view.cycle.number);
-        let since = awaited.get_or_insert((view.cycle.number, Instant::now())).1;
-        let has_waited = since.elapsed() >= SUMMARY_WAIT.min(limit / 2);
         let has_summary = ours.saved_in == Some(view.cycle.number);
         ensure!(
-            has_summary || ours.trouble.is_some() || has_waited,
+            has_summary || ours.trouble.is_some(),
             "this machine's copy is at work on its summary"
         );
         let is_current =
