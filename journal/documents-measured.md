@@ -40,6 +40,27 @@ The storm's summaries, which follow the documents' arrival, are no slower. The l
 The likely cause is the search for least-cost outputs, which goes on for later periods while the next cycle's work needs the cores. That is a guess: no run had one change without the other.
 0.5.0 itself is slower here than the 14 s of [the benchmarks](../docs/benchmarks.md), so compare only within this table.
 
+## A pair's cycle
+
+Release builds of 0.5.0 and `73cb5446` ran in turn, three times each. Each of 24 areas had a standby, and all processes shared four cores of the same machine:
+
+```sh
+taskset -c 0-3 bench/standby.py calm --areas 24 --seed 1069 --flexgate PROGRAM
+```
+
+| seconds, unless named | 0.5.0 | new | 0.5.0 | new | 0.5.0 | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| storm: `cycle_s` | 34.1 | 9.5 | 52.5 | 9.1 | 39.2 | 8.9 |
+| calm: `cycle_s` | 24.0 | 3.8 | 21.8 | 4.0 | 25.6 | 4.3 |
+| the active copies' CPU | 123 | 67 | 155 | 66 | 134 | 69 |
+| the standbys' CPU | 61 | 6 | 73 | 6 | 65 | 6 |
+| the machine's load average | 67 | 100 | 83 | 142 | 115 | 136 |
+
+No run had a fallback, a coarse summary or an unverifiable result. **The pair's cycle was no slower, but don't quote the ratio.** Other work shared those cores, and the areas' CPU time on 0.5.0 grew with the run's length.
+Its idle processes probably used much of the four cores, which wasn't profiled. A first trial of 0.5.0 alone, with 12 areas of another seed, took only 7.9 and 4.8 s. No pair was timed on a quiet machine, or with a gateway.
+
+A repeat with `689913c7` was given up at a load of 140 to 210. 0.5.0 didn't finish within 170 s, and the one finished run of the new program took 32.7 and 11.5 s.
+
 ## A live exchange of SimBench areas
 
 This ran on `0baabcde`, on seven shared cores. The twelve grids are `1-MV-{rural,semiurb,urban,comm}--{0,1,2}-sw` of `simbench` 1.6.3, imported with `--flexible`.
@@ -81,8 +102,19 @@ Four of them put a plain name into a running area's folder, which is now refused
 | script | as it was written | its port |
 | --- | --- | --- |
 | `linked-switch-is-lost` | Says BUG, as does its control, because it doesn't know the refusal | The registry got all twelve switches |
-| `deaf-area-loses-switch` | Holds only by the refusal | The same, with numbered names and markers. This port isn't in the repository |
+| `deaf-area-loses-switch` | Holds only by the refusal | The same, with `--deaf` |
 | `replaced-folder-goes-unread` | Holds only by the refusal | The document gets 200 |
 | `chmod-seals-cut-list` | Holds only by the refusal | The cut list is refused, and the area holds |
 
 Two others hold with a cost. In `zero-forecast-outranks-meter` the area warns, but the line stays at 150%. In `narrow-supplies-slow-solve` the schedule comes in time, with 32 areas on fallback.
+
+Those 18 gave the same verdicts on `73cb5446` and `689913c7`, both ways, on two cores each. The four ports held both ways on `98b2a093`.
+`narrow-supplies-slow-solve` published after 7.6 s against 2.4 s with wide supplies, and on a starved machine after 23.7 s against 7.9 s. So a clash still triples that time.
+
+## Quirky files
+
+The testers' 47 areas and 9 transmission grids gave their expected answers or refusals on both of those commits.
+
+On `73cb5446`, an area's nine kinds of file and a scheduler's nine were each written again in 23 to 64 ways, as spreadsheets and editors save them. None was misread, and each refusal named its cause.
+The summary, the fallback or a study's schedule was compared with the original's. For `charge.csv` and an area's `ties.csv` only the answer and the first's warnings were.
+The sample `charge.csv` itself showed [two-readings-idle-store](bugs/two-readings-idle-store.md).
