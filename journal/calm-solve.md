@@ -69,3 +69,12 @@ We guessed that the last period's plans could be extrapolated. They are too nois
 ## What stands in the way
 
 Preparing the sets and the check are 30 CPU-s that no start removes. Half of the first finds each set's point nearest to its plan, which its area could send. That needs a new format.
+
+## The harder days
+
+These are single runs of `bench/national.py`'s fleets at `8b8a6045`, with stated errors and no rehearsal, on six busy cores. Both miss their targets, and nothing above was aimed at them.
+
+| day | hurries after, s | s | savings proven | contingencies not secured | GB |
+| --- | --- | --- | --- | --- | --- |
+| 2,869 buses, congested: a first cycle, and the next | 40 | 80 and 80, both hurried | 99.5% | 2 and 3 of 4,582 | 6.0 |
+| 9,241 buses: a first cycle | 110 | 327, hurried, in 1,800 CPU-s | 84% | 14 of 16,049 | 9.4 |
