@@ -911,6 +911,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [standby-restart-lets-renewal-end-link](standby-restart-lets-renewal-end-link.md) | 2 | fixed |
 | [standby-waits-for-limping-scheduler](standby-waits-for-limping-scheduler.md) | 2 | fixed |
 | [star-taps-refused](star-taps-refused.md) | 2 | fixed |
+| [starting-machine-denies-area](starting-machine-denies-area.md) | 2 | fixed |
 | [stated-connection-limits-block-summary](stated-connection-limits-block-summary.md) | 2 | fixed |
 | [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
 | [statements-page-claims-fresh](statements-page-claims-fresh.md) | 2 | fixed |

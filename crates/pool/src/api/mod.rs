@@ -51,7 +51,7 @@ async fn status(State(machine): Shared) -> Json<Overview> {
 
 /// Why nothing is known of an area, unless a machine that may have it has yet to be heard.
 fn absence(view: &View, area: &str) -> Option<String> {
-    let is_known = view.machines.keys().all(|it| view.is_up(it));
+    let is_known = view.is_complete() && view.machines.keys().all(|it| view.is_up(it));
     (is_known && view.copies(area).next().is_none()).then(|| format!("the pool has no area {area}"))
 }
 
@@ -89,4 +89,14 @@ async fn read(
     let until_moved =
         |body: axum::body::Body| futures::StreamExt::take_until(body.into_data_stream(), moved);
     Ok(response.map(|it| axum::body::Body::from_stream(until_moved(it))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machine_that_has_just_started_denies_no_area() {
+        assert_eq!(absence(&View::default(), "a001"), None);
+    }
 }
