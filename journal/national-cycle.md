@@ -104,3 +104,7 @@ It says little about the faults, since the cycles without any went badly too:
 ## The question for a fourth run
 
 The solve now goes on from a calm rehearsal and from a first solve, and `miss` is bounded. Does the real fleet show those gains, in the first run's own shape and beside 0.5.0? And what does a storm take on 40 machines of two cores?
+
+## The question for a fifth run
+
+The third run's faults were drowned by bugs, most of which are fixed. What do the target's own fleet and its faults give on the final code?
