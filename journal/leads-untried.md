@@ -10,7 +10,6 @@ Testers and developers, all models, left these. None has been shown to break a p
 | | Areas with one large battery state several times the usual `error_mva` in their first period | Seen |
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
-| | An area withdrew a fresh summary 20 ms after the gate, with no new input, and fell back. Its timeline says that its input changed, just as it finished mending the last schedule's outputs. That probably moved its stores' projected charge | Seen once |
 | Optimiser | On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once. Over four periods with ramps of 3% it didn't recur: two trips were left, and solving each period alone within its neighbours' ramps left the same number. Ipopt wasn't run |
 | Pool | A new standby's machine came back empty while it was being filled. The area then answered only 202 for a minute, and `drain --empty` gave up, before it recovered by itself | Seen once |
 | | On hosts that lost 40% of their time, one result came 254 s after its schedule, and bulk deliveries got 503 for live areas | Seen in one national run |

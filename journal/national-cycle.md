@@ -105,6 +105,47 @@ It says little about the faults, since the cycles without any went badly too:
 
 The solve now goes on from a calm rehearsal and from a first solve, and `miss` is bounded. Does the real fleet show those gains, in the first run's own shape and beside 0.5.0? And what does a storm take on 40 machines of two cores?
 
+## The fourth run
+
+`689913c7` and then 0.5.0 gave [these figures](../docs/figures/many-machines.md#against-050), and `b73989cf` those of the forty machines.
+
+| | first storm | calm | second storm | calm | 0.5.0: storm | calm |
+| --- | --- | --- | --- | --- | --- | --- |
+| The summaries' CPU-s | 3,558 | 860 | 4,152 | 830 | 3,285 | 600 |
+| Half the machines' last summary | 18.4 | 5.6 | 20.9 | 5.2 | 17.5 | 5.0 |
+| The last machine's | 36.9 | 10.5 | 52.2 | 10.2 | 32.7 | 9.0 |
+| The solve | 7.3 | 18.7 | 7.5 | 19.3 | 15.0 | 13.0 |
+| Its steps | 5 | 19 | 7 | 20 | | |
+| Publishing | 0.3 | 0.4 | 0.5 | 0.2 | 2.5 | 2.2 |
+| Results | 2.2 | 1.6 | 2.3 | 1.2 | 3.2 | 3.2 |
+
+The drafts are now taken, and the solve after a storm has halved. We had expected the calm solve to gain as much from its rehearsal. It goes on from one, but is slower than 0.5.0's from cold, which keeps no room for errors.
+
 ## The question for a fifth run
 
 The third run's faults were drowned by bugs, most of which are fixed. What do the target's own fleet and its faults give on the final code?
+
+## The fifth run
+
+[The figures](../docs/figures/many-machines.md#with-a-pool-and-public-networks) are this run's, of `b73989cf`, and [its phases](where-time-goes.md#after-them) are set beside the third's. No solve was ruined, and no area stalled, but no machine was starved either.
+
+- We ran `pool balance` twice. The first came just after the first summaries, and moved 236 areas. The second, in a calm, moved 161 more. So its measure of a machine's speed is easily upset.
+- The same area withdrew after the sixth gate in this run and in the third, [with no new input](bugs/late-withdrawal-costs-solve.md). So it is probably no effect of the dead machine.
+- With the thin follower, one machine's last result came 3.6 s after all the others'. That fits [`thin-leader-delays-gate`](bugs/thin-leader-delays-gate.md).
+
+## Runs before 0.5.0, with faults
+
+Each gate closed 30 s after the update, and each fault came 12 s after it. Every row is one cycle, and the first three are first cycles. The earlier and later programs are from shortly before `143deba`.
+
+| fault | program | on fallback | coarse | gate to the last result |
+| --- | --- | --- | --- | --- |
+| none, and 300 areas are from an independent generator | `143deba` | 0 | 0 | 9.1 |
+| none | later | 0 | 0 | 13.8 |
+| none | earlier | 0 | 0 | 15.8 |
+| the leader's site and the active scheduler are cut off | later | 0 | 87 | 20.7 |
+| the same | earlier | 0 | 0 | 29.7 |
+| a machine of 159 areas dies, and has a standby | earlier | 0 | 124 | 17.7 |
+| all five replicas lose power, and start again at once | earlier | 0 | 52 | 15.6 |
+| the same | `599ed1f` | 0 | 2,278 | 16.1, at a gate 47 s late |
+
+On forty machines, three storms took 8.0, 11.4 and 10.3 s shortly before `143deba`. 0.3.0 took 43 and 46 s, and 0.2.0 took 8.7 to 9.9 s with no stated errors.

@@ -17,6 +17,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
+| [late-withdrawal-costs-solve](late-withdrawal-costs-solve.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
