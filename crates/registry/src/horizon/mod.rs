@@ -155,10 +155,20 @@ impl Keeper {
                 pause = longest.min(2 * pause);
             } else {
                 lock(&self.failures).remove(&duty);
-                sleep(usual).await;
+                match duty == Duty::Watch && self.stores().first_lost().is_some() {
+                    true => _ = timeout(usual, self.until_audited_further()).await,
+                    false => sleep(usual).await,
+                }
                 pause = LOOK_EVERY;
             }
         }
+    }
+
+    /// The audit may then have found what this replica holds for lost, and its alarm should end with that.
+    async fn until_audited_further(&self) {
+        let audit = || self.vault().horizon(|it| it.audit.clone());
+        let (before, mut progress) = (audit(), self.node.machine.progress());
+        while progress.changed().await.is_ok() && audit() == before {}
     }
 
     /// Waits while a gate awaits its schedule, or summaries are queueing.
