@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flexgate_simulation::{
     Loss, Verdict, World, simulate, simulate_deliveries, simulate_documents, simulate_moves,
-    simulate_pieces,
+    simulate_pieces, simulate_stale_return,
 };
 use objects::Condition;
 use planted::Bug;
@@ -110,16 +110,26 @@ fn each_breach_of_the_rules_for_documents_is_caught() {
 
 #[test]
 fn each_breach_of_the_rules_for_moves_is_caught() {
-    let bugs = [
-        Bug::UnnamedCopyClaims,
-        Bug::NamedBeforeFilled,
-        Bug::LeavesUnasked,
-    ];
+    let bugs = [Bug::NamedBeforeFilled, Bug::LeavesUnasked];
     bugs.into_par_iter().for_each(|bug| {
         planted::plant(Some(bug));
         let mut failures = (0..8).flat_map(|seed| simulate_moves(seed).0.failures);
         assert!(failures.any(|it| it.contains(" got 20")), "{bug:?}");
         planted::plant(None);
+    });
+}
+
+/// Every seed must catch it, and none may fail without it.
+#[test]
+fn a_claim_by_a_replaced_standby_is_caught() {
+    SEEDS.into_par_iter().for_each(|seed| {
+        let verdict = simulate_stale_return(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+        planted::plant(Some(Bug::UnnamedCopyClaims));
+        let failures = simulate_stale_return(seed).failures;
+        planted::plant(None);
+        let is_caught = failures.iter().any(|it| it.contains(" got 200"));
+        assert!(is_caught, "seed {seed} misses it: {failures:?}");
     });
 }
 

@@ -26,7 +26,7 @@ use rand::Rng;
 pub use deliveries::simulate_documents;
 use feeder::{Feeder, start_of};
 pub use host::Host;
-pub use moves::simulate_moves;
+pub use moves::{simulate_moves, simulate_stale_return};
 
 use crate::world::{AREAS, replica_name};
 use crate::{Loss, Verdict, World};

@@ -45,6 +45,17 @@ struct Moves {
 
 /// Also gives how many copies were removed, and how many documents got 200.
 pub fn simulate_moves(seed: u64) -> (Verdict, [usize; 2]) {
+    play(seed, ROUNDS, [None; 3])
+}
+
+/// Only that run's ambush, such that the replaced standby always returns without a document that got 200.
+/// If its own last documents were of both files, their higher revisions would stand in for that one.
+pub fn simulate_stale_return(seed: u64) -> Verdict {
+    let [missed, other] = [[LIST, METER], [METER, LIST]][seed as usize % 2];
+    play(seed, 0, [None, Some(missed), Some(other)]).0
+}
+
+fn play(seed: u64, rounds: usize, ambush: [Option<&str>; 3]) -> (Verdict, [usize; 2]) {
     let folder = tempfile::tempdir().expect("there is a folder for temporary files");
     let mut run = Run::new(seed, MACHINES.len(), folder.path());
     // In the others, somebody has copied the area's folder to every machine.
@@ -67,7 +78,7 @@ pub fn simulate_moves(seed: u64) -> (Verdict, [usize; 2]) {
         removed: 0,
     };
     own.settle();
-    (0..ROUNDS).for_each(|_| own.play_round());
+    (0..rounds).for_each(|_| own.play_round());
     let accepted = own
         .answered
         .borrow()
@@ -75,7 +86,7 @@ pub fn simulate_moves(seed: u64) -> (Verdict, [usize; 2]) {
         .filter(|it| it.code == 200)
         .count();
     let counts = [own.removed, accepted];
-    own.play_ambush();
+    own.play_ambush(ambush);
     own.check_takeover();
     (own.run.finish().0, counts)
 }
@@ -189,12 +200,13 @@ impl Moves {
 
     fn send(&mut self) {
         let copy = self.any_present();
-        self.send_to(copy);
+        self.send_to(copy, None);
     }
 
-    fn send_to(&mut self, copy: usize) {
+    /// A document of that file, or else of either.
+    fn send_to(&mut self, copy: usize, file: Option<&str>) {
         let time = self.run.feeder.time;
-        let (file, text) = match self.random().random() {
+        let (file, text) = match file.map_or_else(|| self.random().random(), |it| it == LIST) {
             true => (
                 LIST,
                 format!("branch,closed,note{}", self.run.revision.get()),
@@ -359,13 +371,15 @@ impl Moves {
 
     /// The faults that random ones seldom line up: a standby is replaced while it is cut off with a document
     /// of its own, by a machine whose disk is full at first. It returns while the named copies are down.
-    fn play_ambush(&mut self) {
+    ///
+    /// `files` are what is sent during the cut: to that standby, to the active copy, and to the standby again.
+    fn play_ambush(&mut self, files: [Option<&str>; 3]) {
         self.settle();
         let (Some(active), &[one, other]) = (self.active(), &self.present()[..]) else {
             return;
         };
         let (old, new) = (one + other - active, 3 - one - other);
-        self.send_to(active);
+        self.send_to(active, None);
         self.watch(PROMISED);
         self.run.hosts[new].folder().set_capacity(Some(0));
         self.choose_standby(new);
@@ -373,8 +387,8 @@ impl Moves {
         self.run.world.set_cut(COPIES[old], true);
         self.run.hosts[new].folder().set_capacity(None);
         self.watch(TAKEOVER);
-        for copy in [old, active, old] {
-            (0..4).for_each(|_| self.send_to(copy));
+        for (copy, file) in [old, active, old].into_iter().zip(files) {
+            (0..4).for_each(|_| self.send_to(copy, file));
             self.watch(PROMISED);
         }
         (self.run.world).kill(COPIES[active], Loss::Unsynced);
