@@ -96,7 +96,7 @@ It says little about the faults, since the cycles without any went badly too:
 
 - **Cycle 7's solve was ruined by one area's [absurd `miss`](bugs/miss-blows-up-in-meshes.md).** Cycle 4's took longer still, on both schedulers and after the site was back. We suspect the same cause, but its first solve's log doesn't say. It lasted into the next storm, so that storm's areas went stale, and cycle 5's gate was overdue when it opened.
 - **A few areas that withdrew after the gate cost a second solve from cold,** in cycles 3, 4 and 6. They were on the starved machine.
-- **Eight areas there did nothing for 100 to 350 s,** which set cycle 3's last result.
+- **Eight areas there did nothing for 100 to 350 s,** which set cycle 3's last result. They were probably [waiting for a stale draft's verification](bugs/saturated-machine-stalls-areas.md).
 - The calm solve began from cold, because the rehearsal's last period was just over its limit of 1%.
 - Of the dead machine's 158 areas, 52 had outputs again within 8 s, 138 within 13 s, and all within 28 s.
 - Reading every summary back took six minutes, since the registry rations searches.

@@ -867,6 +867,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [rolling-restart-blocks-correction](rolling-restart-blocks-correction.md) | 2 | fixed |
 | [rolling-restart-hides-dead-area](rolling-restart-hides-dead-area.md) | 2 | fixed |
 | [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | an upgrade step |
+| [saturated-machine-stalls-areas](saturated-machine-stalls-areas.md) | 2 | fixed |
 | [saved-evidence-hides-areas](saved-evidence-hides-areas.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
 | [scheduler-restart-drops-outage](scheduler-restart-drops-outage.md) | 2 | fixed |

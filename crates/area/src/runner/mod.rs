@@ -11,6 +11,7 @@ mod opening;
 mod outputs_timestamp;
 mod pair;
 mod pooled;
+mod rehearsals;
 mod site;
 mod solver;
 pub(crate) mod telecontrol;
@@ -43,6 +44,7 @@ use intake::Intake;
 use outputs_timestamp::OutputsTimestamp;
 use pair::Pair;
 pub use pair::{Remote, hand_over};
+use rehearsals::Rehearsals;
 use solver::Solver;
 
 type Clocks = Arc<dyn Fn() -> Now + Send + Sync>;
@@ -124,8 +126,7 @@ pub struct StationRunner {
     /// When the last such question that has ended was put, by the boot clock. `None` if none is ever put.
     time_asked: watch::Sender<Option<Duration>>,
     revision: watch::Sender<Current>,
-    /// Held while a draft is verified, so that its schedule waits for what that finds.
-    rehearsal: Mutex<Option<station::search::Rehearsal>>,
+    rehearsals: Rehearsals,
     /// More may join them while one is on its way.
     queued_switches: Mutex<Vec<inputs::Switch>>,
     /// What the registry should note, once this copy is active.

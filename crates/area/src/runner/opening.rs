@@ -135,7 +135,7 @@ impl StationRunner {
             state: Mutex::new((state, events)),
             post: EventSender(sender, Arc::default()),
             past: past::PastFile::new(config),
-            rehearsal: Mutex::default(),
+            rehearsals: Default::default(),
             queued_switches: Mutex::default(),
             jobs,
             wake: watch::Sender::default(),

@@ -396,7 +396,7 @@ impl Site for StationRunner {
             .await;
         }
         self.blocking(move |station| {
-            let rehearsal = lock(&station.rehearsal).take();
+            let rehearsal = station.rehearsals.take(&delivery.part);
             // A few areas take ten times the usual, and the last result must not wait for one of those to begin.
             let mut turn = station.solver.board.claim(*lock(&station.verified_in));
             turn.await_turn(Urgency::Verification);
@@ -415,10 +415,10 @@ impl Site for StationRunner {
     /// A pass is kept for a schedule with the same setpoints and proof, on the same input.
     async fn rehearse(self: &Arc<Self>, setting: &Setting, draft: Delivery, private: Vec<u8>) {
         let (setting, wanted) = (self.own(setting), Arc::new(()));
-        let is_wanted = Arc::downgrade(&wanted);
+        let (is_wanted, finding) = (Arc::downgrade(&wanted), self.rehearsals.begin(&draft.part));
         self.blocking(move |station| {
             let _turn = station.await_turn(Urgency::Errand);
-            let mut rehearsal = lock(&station.rehearsal);
+            let mut rehearsal = lock(&finding);
             if is_wanted.strong_count() > 0
                 && let Ok((rest, orders)) = station.to_check(&setting, draft, Some(private))
             {

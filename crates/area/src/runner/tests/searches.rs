@@ -349,11 +349,49 @@ async fn a_draft_gives_no_outputs_and_its_verdict_counts_for_no_other_input() {
     for schedule in [&published, &other] {
         let unrehearsed = verify(schedule).await.unwrap();
         rehearse().await;
-        assert!(lock(&station.rehearsal).is_some());
+        assert!(lock(&station.rehearsals.last()).is_some());
         assert!(rig.status().followed.is_none() && rig.status().result.is_none());
         assert_eq!(verify(schedule).await, Some(unrehearsed));
     }
     rehearse().await;
     rig.put("profiles.csv", &forecast([0.0; 4]));
     assert_eq!(verify(&draft).await, None);
+}
+
+/// A draft can take minutes to verify, if its summary is from before a storm.
+#[tokio::test]
+async fn a_schedule_waits_for_no_draft_of_another_part() {
+    let (rig, now) = (Rig::with_readings(), setting(0));
+    let station = &rig.station;
+    let case = station.input(&now).await.study.unwrap().day;
+    let proof = station.summarise(&case, None).await.unwrap();
+    let summary = summary::Summary::decode(&proof.summary).unwrap();
+    let basis = Basis::Summary {
+        version: 1,
+        digest: Digest::of(&proof.summary),
+        quality: Quality::Full,
+    };
+    let asking = |mw: f64| {
+        let setpoints = dispatcher::complete(&summary, &[[mw, 0.0]; 2]).unwrap();
+        delivery(0, basis, setpoints)
+    };
+    let fallback = Basis::Fallback(FallbackReason::Withdrawn);
+    for (schedule, private) in [
+        (delivery(0, fallback, vec![vec![-1.0, 0.0]; 2]), None),
+        (asking(-1.1), Some(proof.private.clone())),
+    ] {
+        (rig.drive(station.rehearse(&now, asking(-1.0), proof.private.clone()))).await;
+        // As if it were still at work.
+        let finding = station.rehearsals.last();
+        let ((held, is_held), (_end, ended)) = (mpsc::channel(), mpsc::channel::<()>());
+        std::thread::spawn(move || {
+            let _at_work = lock(&finding);
+            held.send(()).unwrap();
+            ended.recv().ok();
+        });
+        is_held.recv().unwrap();
+        let verified = station.verify(&now, &schedule, private);
+        let verified = tokio::time::timeout(Duration::from_mins(1), verified).await;
+        assert!(verified.expect("it waits for the draft").is_ok());
+    }
 }
