@@ -42,6 +42,22 @@ A model tester then ran real processes against the manual. Its worst find was [t
 It also found [holds at handovers](bugs/note-ahead-holds-successor.md), [a meter's log that wasn't sent](bugs/restored-standby-lacks-meter-log.md), [litter in tar files](bugs/tar-litter-costs-area.md),
 and handovers that [a 409](bugs/old-409-blocks-handover.md) or [a busy feed](bugs/busy-feed-blocks-handover.md) blocked. The last is open. [A gateway's outputs](bugs/gateway-invalid-at-handover.md) no longer turn invalid at a handover.
 
+## A planted bug that was caught by luck
+
+CI failed on `b73989cf` because none of seeds 0 to 7 caught `UnnamedCopyClaims`, as seed 4 had on `73cb5446`. We suspected a second guard or a weaker checker. It was neither: the traces show that the replaced standby still claims the area.
+
+The ambush sends it four random documents last. A higher revision of a file rightly stands in for a lower one, so it lacks nothing unless all four are of one file and it has missed the other. That is about one seed in eight, so eight seeds all miss it more than a third of the time.
+The simulation draws all its choices from one stream, so a change of timing can deal them anew.
+
+| with the bug planted | seeds | had such documents | caught it there | caught it in all |
+| --- | --- | --- | --- | --- |
+| `73cb5446` | 64 | 6 | 6 | 7 |
+| `10e32b02` | 64 | 2 | 2 | 3 |
+| `simulate_stale_return` | 20 | 20 | 20 | 20 |
+
+That last run is the ambush alone, with the files fixed, and it replaces the case. Every seed must catch the bug, and none may fail without it. `simulate_moves` draws as before.
+A second model read the change and judged it stricter. We didn't look for the commit that shifted the draws.
+
 ## A handover that seemed to lose the outputs
 
 Just after the first fixes for the 409 and the busy feed, `handover-ignores-standbys-refusal` failed in two of three CI runs: the successor had no outputs, and a line was at 150%. We blamed the fixes, and undid them. They weren't the cause, though the second had [another fault](bugs/busy-feed-blocks-handover.md).
