@@ -9,7 +9,7 @@ Ramps join the periods, so on a national grid every step was one of the whole da
 - On 9,241 buses the gap closed at step 55, and the solve stopped at 95 with 97% proven. In every step some period had a large gradient, which the bound must pay for.
 - With no time left, the periods were solved with [no regard to ramps](bugs/hurried-schedule-passes-ramps.md).
 
-[The manual](../docs/internals/optimiser.md#large-grids) has the design, and [the figures](../docs/figures/scheduler.md#national-grids) the result.
+[The manual](../docs/internals/optimiser.md#large-grids) has the design, and [the figures](earlier-figures.md#national-grids) the result.
 The machine at hand was too busy for timing, so these are counts, mostly on 12 to 32 periods. Rounding alone moves one by two or three.
 
 ## What was kept

@@ -58,5 +58,5 @@ The roof above, 150 ms a second, is itself just over a tenth. So that goal needs
 
 ## A direct comparison
 
-The ratios above were chained from single runs. Three runs in turn with 0.3.0, on 32 quiet cores, gave [0.45 idle and 0.92 for a cycle](../docs/figures/registry.md#the-replicas-cpu).
+The ratios above were chained from single runs. Three runs in turn with 0.3.0, on 32 quiet cores, gave [0.45 idle and 0.92 for a cycle](earlier-figures.md#the-replicas-cpu).
 The method differed in two ways: only the first cycle was timed, and 0.3.0's clients were given no pings for the time. Which of those explains the gap was not found. 0.4.0's own figures are as before.

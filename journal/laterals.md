@@ -1,7 +1,7 @@
 # The prover's time on trees
 
 This follows [the network proof](network-proof.md). The prover was 30% of an area's time, and we aimed at 2.5 to 3 times its speed.
-**It is about 1.5 times as fast on radial areas, and 1.1 to 1.2 on weak feeders.** [The figures](../docs/figures/certificate.md) have today's runs.
+**It is about 1.5 times as fast on radial areas, and 1.1 to 1.2 on weak feeders.** [The figures](earlier-figures.md#the-proof) have later runs.
 Run beside those, the old prover took 0.16, 0.74, 2.4 and 4.2 ms, and with AVX2 0.19, 1.1, 3.4 and 5.8.
 
 ## The roofline

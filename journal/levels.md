@@ -5,7 +5,7 @@ above as a small set, lost under 0.3% of area, and estimated two to three times 
 
 **The proof has levels** ([network-proof.md](network-proof.md)), and so has **the tracer's step**. Its flows don't: every evaluation of the whole area
 still walks every bus. We aimed at a tracer twice as fast on radial areas, and three times on loops, and missed both.
-[The figures](../docs/figures/tracer.md) say by how much.
+[The figures](earlier-figures.md#the-tracer) say by how much.
 
 More witnesses win coverage back, at about a tenth of an area's time for 0.1% of area. Each design had to beat that price.
 

@@ -1,7 +1,7 @@
 # The prover's time on meshes
 
 This follows [the network proof](network-proof.md). The bounds are in [the proof's pages](../docs/internals/meshes.md), and the results in
-[the figures](../docs/figures/meshes.md). We replayed the proofs of real runs, so pulls compare exactly. They are means over all
+[the figures](earlier-figures.md#meshes). We replayed the proofs of real runs, so pulls compare exactly. They are means over all
 witnesses but the poles. The machine was overloaded throughout, so times are good to about a third.
 
 ## The problem, and the roofline

@@ -3,7 +3,7 @@
 ## The problem
 
 With ramps and every branch's outage, 1,354 buses took 31 s on 32 cores, and 9,241 had no schedule in 90. Nobody had profiled it.
-[The manual](../docs/internals/optimiser.md#large-grids) has the design, and [the figures](../docs/figures/scheduler.md#national-grids) the result.
+[The manual](../docs/internals/optimiser.md#large-grids) has the design, and [the figures](earlier-figures.md#national-grids) the result.
 The machine at hand was too busy for timing, so most figures here count steps, often on a part of the day. Rounding alone moves a count by two or three.
 
 One solve on 1,354 buses took about 75 steps of each period alone, 32 to join the plans, 37 of the whole day and 7 to settle. The check then found one surprise.

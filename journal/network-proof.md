@@ -82,7 +82,7 @@ stored facets. That works only while the thorough proof is tighter than any rele
 is smaller than the one it replaced. It isn't a theorem: three of 20 summaries with forecast error failed at first,
 because a current limit was charged at the least w of any witness. The review then found five of nine small street grids
 refused: a mesh's new δ and its guessed widths could each exceed the old. δ is now the lesser of both bounds, and a
-thorough proof grows its tube from a narrow one. [The figures](../docs/figures/certificate.md) list what was tried.
+thorough proof grows its tube from a narrow one. [The figures](earlier-figures.md#the-proof) list what was tried.
 
 ## The reference and the mutants
 

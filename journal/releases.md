@@ -1,6 +1,6 @@
 # The times of earlier releases
 
-These are of the work that became 0.2.0, by the method of [the benchmarks](../docs/benchmarks.md#the-gate-cycle-on-one-machine).
+These are of the work that became 0.2.0, by the method of [the benchmarks](earlier-figures.md#the-gate-cycle-on-one-machine).
 Release 0.1.0 (`fc1ba1d`) ran in turn with it on the same fleet, three times each. No area fell back or failed verification.
 
 | seconds with AVX2, unless named | realistic, seed 2702, `391844e` | 0.1.0 | plain, seed 2703, `584c8ec` | 0.1.0 |
