@@ -20,3 +20,9 @@ With little else running, and the dependencies already built, a whole run took 1
 
 Two `cargo test` runs share out the test programs, which took CI from about 14 minutes to 9 or 11. But with both beside the scripts, each of two runs on a quiet machine failed two or three scripts, never the same ones.
 Three of those five showed real races. One was [the script's own race](pool.md#a-handover-that-seemed-to-lose-the-outputs), and one is [a lead](leads-untried.md). The second run now starts when the scripts have ended, which gives the scripts the load that they had before. No test was changed.
+
+## A switch that came late under load
+
+`linked-switch-is-lost --deaf` failed once, in a run beside a soak, drills and a release build. The registry lacked two switches after the script's 10 s, and that run kept no logs.
+A copy of the script that waits on to tell late from lost held in 96 runs on loaded cores, with no wait over 2.3 s. With about 20 busy processes a core it failed in 1 of the 19 runs that got started, and the switches came 0.8 s later.
+So load probably explains it, but we can't show that for the run that failed. The script is unchanged.

@@ -13,6 +13,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | --- | --- | --- |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
+| [returning-copy-keeps-proof](returning-copy-keeps-proof.md) | 2 | open |
 | [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 3 | open |
