@@ -81,7 +81,7 @@ Savings on seed 7 were 415,529 on 0.5.0, 371,488 on `3ab0db88` and about 371,750
 
 ## What measuring again found
 
-Coverage, safety, one day's value and the costs against Ipopt had hardly moved. Trading cycle after cycle [had lost half of its value](bugs/rolling-trade-loses-value.md). No test ran that loop.
+Coverage, safety, one day's value and the costs against Ipopt had hardly moved. Trading cycle after cycle [had lost half of its value](bugs/rolling-trade-loses-value.md). No test held that loop to its aim.
 
 The registry's calm cycle for 3,800 areas (`fan_in --runs 1 --areas 3800 calm`) ran once each on `93c18e92` and `ae84ef1a`. The last result went from 1.70 to 0.57 s, the last patch from 4.4 to 2.2 s, and the replicas' CPU from 49 to 32 s.
 With 10,000 clients, `fan_in` printed its figures but had not exited after 220 s. `bench/failover.py --repeats 2`, which ran next, printed nothing in its 120 s.

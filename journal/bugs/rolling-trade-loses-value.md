@@ -10,4 +10,4 @@ State: open. Rank 3.
   So the suspect is that they leave the stores' energy in a worse place for the next summary than the blends did. A running area makes its outputs with the same code, but its loss was not measured.
 - **Fix:** None. It was found after the release's code was frozen.
 - **Cost:** None. Sets and outputs are safe.
-- **Test:** None yet.
+- **Test:** `tests/bugs/certify/rolling-trade-loses-value.py`, an expected failure. It holds on 0.5.0.
