@@ -24,6 +24,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
 | [rolling-trade-loses-value](rolling-trade-loses-value.md) | 3 | open |
 | [room-omits-unused-energy](room-omits-unused-energy.md) | 3 | open |
+| [starved-leader-lingers](starved-leader-lingers.md) | 3 | open |
 | [street-grids-overstate-miss](street-grids-overstate-miss.md) | 3 | open |
 | [thin-leader-delays-gate](thin-leader-delays-gate.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
