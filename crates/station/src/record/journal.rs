@@ -16,7 +16,12 @@ const FILE: &str = "journal";
 const BEHIND: &str = "journal.behind";
 const FORMAT: Format = Format {
     name: "area journal",
+    version: 2,
+};
+/// That of 0.4.0 to 0.6.0. Its entries are the first of today's, so it is read in the same way.
+const FIRST_FORMAT: Format = Format {
     version: 1,
+    ..FORMAT
 };
 /// It is written afresh once it has doubled, and grown by this much.
 const GROWTH_BYTES: u64 = 1 << 20;
@@ -99,7 +104,8 @@ impl Journal {
                 false,
             ),
             Some(name) => {
-                let lines = Log::read(disk, name, FORMAT);
+                let lines =
+                    Log::read(disk, name, FORMAT).or_else(|_| Log::read(disk, name, FIRST_FORMAT));
                 let is_damaged = lines.is_err() || Log::has_gap(disk, name).unwrap_or(true);
                 let mut entries = Vec::new();
                 for line in lines.unwrap_or_default() {
