@@ -66,6 +66,9 @@ pub struct AreaStatus {
     pub silent_since: Option<Timestamp>,
     /// A second copy is waiting to take over.
     pub has_standby: bool,
+    /// What the gate would freeze as [`crate::FrozenArea::drift_mva`].
+    #[serde(skip)]
+    pub drift_mva: Option<f64>,
 }
 
 impl AreaStatus {
@@ -242,6 +245,7 @@ impl Ledger {
             findings: findings.chain(clamped.map(|it| it.detail)).collect(),
             silent_since: presence.silent_since,
             has_standby: presence.has_standby,
+            drift_mva: self.accounts.declared_drift_mva(id),
         }
     }
 }

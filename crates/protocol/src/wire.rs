@@ -250,7 +250,7 @@ structs! {
     AreaStatus = AreaStatus {
         area, operator, standing, incarnation, terms, basis, last_version, fallback, metered_at,
         results_owed, last_report, changed_at, waiting_since, alarms, findings, silent_since,
-        has_standby
+        has_standby, drift_mva
     }
     Overview = Overview { revision, settings, cycle, last_ended, areas }
     Event = Event { revision, at, cycle, area, kind, detail }

@@ -247,6 +247,7 @@ mod tests {
         let status = |&(mw, reason): &(f64, FallbackReason)| AreaStatus {
             silent_since: None,
             has_standby: false,
+            drift_mva: None,
             area: "a".into(),
             operator: "o".into(),
             standing: Standing::Active,
