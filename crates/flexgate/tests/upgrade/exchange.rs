@@ -13,7 +13,7 @@ use rstest::rstest;
 use summary::{Basis, Digest, Quality};
 use tokio::net::TcpSocket;
 
-use crate::stored::{FIFTH, FIRST, FOURTH, Release, SECOND, Stored, THIRD};
+use crate::stored::{FIFTH, FIRST, FOURTH, Release, SECOND, SIXTH, Stored, THIRD};
 
 const AREAS: [&str; 2] = ["east", "west"];
 /// It was open when the files were saved, with a full summary of each area.
@@ -88,9 +88,12 @@ impl Exchange {
     }
 
     pub fn run(&mut self, role: &str, name: &str) {
+        self.run_as(name, &format!("{role} --config {name}/config.toml"));
+    }
+
+    pub fn run_as(&mut self, name: &str, arguments: &str) {
         let log = File::create(self.stored.path(&format!("{name}.log"))).unwrap();
-        let arguments = format!("{role} --config {name}/config.toml");
-        let child = self.stored.command(&arguments).stderr(log).spawn();
+        let child = self.stored.command(arguments).stderr(log).spawn();
         self.running.push((name.into(), child.unwrap()));
     }
 
@@ -289,7 +292,7 @@ async fn carry_on(stored: Stored) -> Exchange {
 #[rstest]
 #[tokio::test]
 async fn an_old_exchange_carries_on_and_its_history_outlives_a_restart_and_a_wipe(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let mut exchange = carry_on(Stored::unpack(release)).await;
     exchange.stop();
@@ -475,7 +478,7 @@ async fn replicas_whose_pages_differ_each_keep_what_their_own_name() {
 #[rstest]
 #[tokio::test]
 async fn an_old_history_moves_whole_to_folders(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let stored = Stored::unpack(release);
     fs::create_dir(stored.path("store")).unwrap();
@@ -486,7 +489,7 @@ async fn an_old_history_moves_whole_to_folders(
 #[tokio::test]
 #[ignore = "needs an S3 server"]
 async fn s3_takes_an_old_history_whole(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let bucket = std::env::var("TEST_S3_STORE").unwrap();
     let store = format!("{bucket}\nprefix = '{:x}'", rand::random::<u64>());
@@ -550,7 +553,7 @@ async fn assert_retrieved(exchange: &Exchange, names: &[String]) {
 #[rstest]
 #[tokio::test]
 async fn an_old_archive_moves_whole_but_not_while_its_store_is_away(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let mut exchange = Exchange::start(Stored::unpack(release));
     let names = archive_to(&mut exchange, "folder = '../proofs'");

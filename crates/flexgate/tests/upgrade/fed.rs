@@ -1,4 +1,4 @@
-//! What the fifth release's pair stored with a tie, corrections of its meter, and gateways.
+//! What releases' pairs stored with a tie, corrections of its meter, and gateways.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::exchange::{Exchange, reserve_port};
 use crate::paired::{assert_outage_stands, link};
-use crate::stored::Stored;
+use crate::stored::{FIFTH, Release, SIXTH, Stored};
 
 /// It was open when the files were saved.
 const OPEN_CYCLE: u64 = 24;
@@ -23,7 +23,7 @@ fn metered(stored: &Stored, folder: &str) -> BTreeMap<String, String> {
         .collect()
 }
 
-fn metered_now(stored: &Stored) -> BTreeMap<String, String> {
+pub fn metered_now(stored: &Stored) -> BTreeMap<String, String> {
     fs::remove_dir_all(stored.path("now")).ok();
     stored.succeed("statement --from 2024-06-01 --until 2024-06-02 --out now");
     metered(stored, "now")
@@ -50,9 +50,10 @@ async fn run_gateway(exchange: &mut Exchange, copy: &str) {
 #[rstest]
 #[tokio::test]
 async fn either_copy_carries_on_with_its_tie_its_points_and_every_correction(
+    #[values(FIFTH, SIXTH)] release: Release,
     #[values(["east", "standby"], ["standby", "east"])] copies: [&str; 2],
 ) {
-    let mut exchange = Exchange::start(Stored::fed());
+    let mut exchange = Exchange::start(Stored::fed(release));
     let _ports = link(&exchange.stored);
     exchange.assert_whole().await;
     let mut due = metered(&exchange.stored, "statement");

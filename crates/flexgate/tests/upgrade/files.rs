@@ -1,15 +1,15 @@
 //! Files that are read with no cluster.
 
 use grid::table::Table;
-use grid::{Area, Complex, Conditions};
+use grid::{Complex, Conditions};
 use rstest::rstest;
 use summary::{Digest, Summary};
 
-use crate::stored::{FIFTH, FIRST, FOURTH, Release, SECOND, Stored, THIRD};
+use crate::stored::{FIFTH, FIRST, FOURTH, Release, SECOND, SIXTH, Stored, THIRD};
 
 #[rstest]
 fn an_old_summary_folder_is_proved_again(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let said = Stored::unpack(release).succeed("check east/input --summary summarized");
     assert!(said.contains("full summary of east: 8 periods"), "{said}");
@@ -66,7 +66,7 @@ fn a_stored_day_still_has_the_power_flows_that_were_proved() {
 
 #[rstest]
 fn old_summaries_of_responding_equipment_are_proved_again(
-    #[values(FOURTH, FIFTH)] release: Release,
+    #[values(FOURTH, FIFTH, SIXTH)] release: Release,
     #[values(" --quick", "")] method: &str,
 ) {
     let stored = Stored::responding(release);
@@ -78,7 +78,7 @@ fn old_summaries_of_responding_equipment_are_proved_again(
 /// There a fresh proof has least to spare over the old one.
 #[rstest]
 fn old_summaries_of_street_grids_are_proved_again(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let stored = Stored::street_grids(release);
     for area in ["plain", "doubted"] {
@@ -89,7 +89,7 @@ fn old_summaries_of_street_grids_are_proved_again(
 
 #[rstest]
 fn old_summaries_of_every_shape_are_proved_again(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
     #[values("grid", "feeder", "doubted-feeder", "rings", "low-battery")] area: &str,
 ) {
     let stored = Stored::shapes(release);
@@ -223,7 +223,9 @@ fn an_old_summary_is_judged_by_its_own_rules_and_outdated_only_if_unsafe(
 }
 
 #[rstest]
-fn an_old_summary_folder_is_drawn(#[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release) {
+fn an_old_summary_folder_is_drawn(
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
+) {
     let stored = Stored::unpack(release);
     stored.succeed("plot summarized/summary.json --out plot.svg");
     assert!(stored.read("plot.svg").contains("<svg"));
@@ -231,7 +233,7 @@ fn an_old_summary_folder_is_drawn(#[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)]
 
 #[rstest]
 fn an_old_summary_folder_gives_outputs_that_make_the_exchange(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let stored = Stored::unpack(release);
     stored.succeed(
@@ -244,7 +246,7 @@ fn an_old_summary_folder_gives_outputs_that_make_the_exchange(
         };
         table.rows().map(power).collect::<Vec<_>>()
     };
-    let area = Area::read(&stored.path("east/input")).unwrap();
+    let area = station::inputs::read_area(&stored.path("east/input")).unwrap();
     let day = area.day(&Conditions::new(area.forecast.start, 8)).unwrap();
     let (outputs, base) = (powers("new.csv"), day.network.base_mva);
     assert_eq!(outputs.len(), powers("dispatched.csv").len());
@@ -260,7 +262,7 @@ fn an_old_summary_folder_gives_outputs_that_make_the_exchange(
 
 #[rstest]
 fn an_old_summary_is_followed_under_a_newer_forecast(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let (stored, file) = (Stored::unpack(release), "east/input/profiles.csv");
     let raised = |cell: &str| match cell.parse::<f64>() {
@@ -268,11 +270,12 @@ fn an_old_summary_is_followed_under_a_newer_forecast(
         _ => cell.to_owned(),
     };
     let row = |line: &str| Vec::from_iter(line.split(',').map(raised)).join(",") + "\n";
-    let newer = String::from_iter(stored.read(file).lines().map(row));
-    assert_ne!(newer, stored.read(file));
+    let files = station::inputs::read_files(&stored.path("east/input")).unwrap();
+    let [older, network] = [files.profiles, files.network].map(|it| String::from_utf8(it).unwrap());
+    let newer = String::from_iter(older.lines().map(row));
+    assert_ne!(newer, older);
     std::fs::write(stored.path(file), newer).unwrap();
     // Limits on the exchange mean more today, under the errors that it states.
-    let network = stored.read("east/input/network.m");
     std::fs::write(
         stored.path("east/input/network.m"),
         network.replace("999 -999", "0 0"),
@@ -285,7 +288,7 @@ fn an_old_summary_is_followed_under_a_newer_forecast(
 
 #[rstest]
 fn old_evidence_audits_with_the_old_proof(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let stored = Stored::unpack(release);
     for (cycle, id) in stored.schedules() {
@@ -308,7 +311,7 @@ fn old_evidence_audits_with_the_old_proof(
 
 #[rstest]
 fn an_old_archive_proves_every_summary_that_a_schedule_named(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let stored = Stored::unpack(release);
     for (cycle, _) in stored.schedules() {

@@ -5,5 +5,6 @@ mod exchange;
 mod fed;
 mod files;
 mod paired;
+mod pooled;
 mod stored;
 mod verifier;

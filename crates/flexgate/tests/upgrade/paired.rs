@@ -7,7 +7,7 @@ use rstest::rstest;
 use tokio::net::TcpSocket;
 
 use crate::exchange::{Exchange, reserve_port, restore_all};
-use crate::stored::{FIFTH, FOURTH, Release, Stored};
+use crate::stored::{FIFTH, FOURTH, Release, SIXTH, Stored};
 
 /// It was open when the files were saved.
 const OPEN_CYCLE: u64 = 21;
@@ -46,7 +46,7 @@ pub fn assert_outage_stands(stored: &Stored, copy: &str) {
 #[rstest]
 #[tokio::test]
 async fn moved_history_statements_and_inputs_read_as_they_did(
-    #[values(FOURTH, FIFTH)] release: Release,
+    #[values(FOURTH, FIFTH, SIXTH)] release: Release,
     #[values(false, true)] is_restored: bool,
 ) {
     let stored = Stored::paired(release);
@@ -69,7 +69,7 @@ async fn moved_history_statements_and_inputs_read_as_they_did(
 
 #[rstest]
 #[tokio::test]
-async fn an_old_store_of_proofs_gives_each_back(#[values(FOURTH, FIFTH)] release: Release) {
+async fn an_old_store_of_proofs_gives_each_back(#[values(FOURTH, FIFTH, SIXTH)] release: Release) {
     let exchange = Exchange::start(Stored::paired(release));
     let stored = &exchange.stored;
     fs::remove_dir_all(stored.path("east/archive")).unwrap();
@@ -84,7 +84,7 @@ async fn an_old_store_of_proofs_gives_each_back(#[values(FOURTH, FIFTH)] release
 
 #[rstest]
 #[tokio::test]
-async fn an_old_pair_carries_on_with_its_lists(#[values(FOURTH, FIFTH)] release: Release) {
+async fn an_old_pair_carries_on_with_its_lists(#[values(FOURTH, FIFTH, SIXTH)] release: Release) {
     let mut exchange = Exchange::start(Stored::paired(release));
     let _ports = link(&exchange.stored);
     exchange.publish(OPEN_CYCLE).await;
@@ -102,7 +102,7 @@ async fn an_old_pair_carries_on_with_its_lists(#[values(FOURTH, FIFTH)] release:
 #[rstest]
 #[tokio::test]
 async fn an_old_standby_takes_over_with_its_lists_and_verifies_by_the_shipped_proof(
-    #[values(FOURTH, FIFTH)] release: Release,
+    #[values(FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let mut exchange = Exchange::start(Stored::paired(release));
     let _ports = link(&exchange.stored);

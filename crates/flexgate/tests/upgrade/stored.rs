@@ -15,6 +15,8 @@ pub struct Release {
     /// Both are empty before the fourth release.
     paired: &'static [u8],
     responding: &'static [u8],
+    /// It is empty before the fifth.
+    fed: &'static [u8],
     /// What that release itself read from the stored exchange: one line a record.
     pub history: &'static str,
 }
@@ -28,6 +30,7 @@ macro_rules! release {
             kinds: include_bytes!(concat!($commit, "/kinds.tar.xz")),
             paired: &[],
             responding: &[],
+            fed: &[],
             history: include_str!(concat!($commit, "/history.txt")),
         }
     };
@@ -38,13 +41,20 @@ macro_rules! release {
             ..release!($commit)
         }
     };
+    ($commit:literal, fed) => {
+        Release {
+            fed: include_bytes!(concat!($commit, "/fed.tar.xz")),
+            ..release!($commit, paired)
+        }
+    };
 }
 
 pub const FIRST: Release = release!("fc1ba1d");
 pub const SECOND: Release = release!("0e0760a");
 pub const THIRD: Release = release!("59979ae");
 pub const FOURTH: Release = release!("7cef2689", paired);
-pub const FIFTH: Release = release!("28777fa1", paired);
+pub const FIFTH: Release = release!("28777fa1", fed);
+pub const SIXTH: Release = release!("3027a093", fed);
 
 pub struct Stored {
     folder: TempDir,
@@ -80,11 +90,16 @@ impl Stored {
         Self::of(release.paired, release.history)
     }
 
-    /// The fifth release's pair three cycles later still, with `gateway-east` and `gateway-standby`.
+    /// That pair three cycles later still, with `gateway-east` and `gateway-standby`.
     /// Its tie is back with `east`. Each copy got a correction of the meter that the other didn't, and
     /// `east` has a third that it couldn't send.
-    pub fn fed() -> Self {
-        Self::of(include_bytes!("28777fa1/fed.tar.xz"), FIFTH.history)
+    pub fn fed(release: Release) -> Self {
+        Self::of(release.fed, release.history)
+    }
+
+    /// The sixth release's areas one cycle after that, in a pool of `m1` and the drained `m2`.
+    pub fn pooled() -> Self {
+        Self::of(include_bytes!("3027a093/pooled.tar.xz"), SIXTH.history)
     }
 
     /// Areas with curves, regulators and loads that follow the voltage, each with its `summarized`.

@@ -3,7 +3,7 @@
 use rstest::rstest;
 use serde_json::Value;
 
-use crate::stored::{FIFTH, FIRST, FOURTH, Release, SECOND, Stored, THIRD};
+use crate::stored::{FIFTH, FIRST, FOURTH, Release, SECOND, SIXTH, Stored, THIRD};
 
 const METHODS: [&str; 2] = [" --quick", ""];
 
@@ -13,7 +13,7 @@ fn check(area: &str, method: &str) -> String {
 
 #[rstest]
 fn every_kind_of_area_is_proved_again_by_either_method(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
     #[values(Stored::kinds, Stored::shapes, Stored::street_grids)] unpack: fn(Release) -> Stored,
 ) {
     let stored = unpack(release);
@@ -38,7 +38,7 @@ fn every_kind_of_area_is_proved_again_by_either_method(
 
 #[rstest]
 fn an_archive_is_proved_again_by_the_verifier_alone(
-    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
 ) {
     let (stored, proof) = (Stored::unpack(release), "east/archive/cycle-16.proof");
     let (_, id) = stored.schedules().pop().unwrap();
@@ -80,7 +80,7 @@ fn loosen(summary: &mut Value) -> bool {
 /// The evidence names the true summary, so the refusal must come before that is looked at.
 #[rstest]
 fn a_wider_claim_is_refused_by_either_method(
-    #[values(SECOND, THIRD, FOURTH, FIFTH)] release: Release,
+    #[values(SECOND, THIRD, FOURTH, FIFTH, SIXTH)] release: Release,
     #[values(enlarge, loosen)] widen: fn(&mut Value) -> bool,
 ) {
     let (stored, mut widened) = (Stored::kinds(release), 0);
