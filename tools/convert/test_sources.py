@@ -70,6 +70,12 @@ def test_a_raw_file_keeps_its_numbers_ratings_and_voltage_limits():
     assert case["branch"][0, [0, 1, 5, 7]].tolist() == [10, 20, 200, 300]
 
 
+@pytest.mark.parametrize(("rates", "kept"), [((0, 100, 0), [100, 0]), ((0, 100, 120), [100, 120])])
+def test_a_raw_line_with_no_rate_a_keeps_the_lesser_of_its_others(rates, kept):
+    case = from_raw(branches=[(*LINE[:5], *rates, 1)])
+    assert case["branch"][0, [5, 7]].tolist() == kept
+
+
 def test_equipment_on_a_dead_bus_is_off_and_a_metered_end_is_not():
     lines = [(10, -20, *LINE[2:]), (10, 30, *LINE[2:])]
     case = from_raw(buses=[*BUSES, (30, 400, 4)], branches=lines, loads=[(20, 9, 0), (30, 5, 0)])

@@ -83,7 +83,7 @@ def _mend_branches(records: Records) -> None:
     for device in records.firsts("switching device"):
         line = Line(device.place, "", records.names(FIELDS["branch"][0]))
         line.set(**dict.fromkeys(line.names, 0))
-        line.set(**{it: device.number(it) for it in ("I", "J", "RATEA", "RATEC")})
+        line.set(**{it: device.number(it) for it in ("I", "J", "RATEA", "RATEB", "RATEC")})
         line.set(CKT=device.word("CKT", "1"), NAME=device.word("NAME"), X=device.number("X", 1e-4))
         # 2 is stuck closed.
         line.set(STAT=int(device.number("STAT", 1) != 0))
@@ -164,7 +164,9 @@ def _check_imported(records: Records, source: Source) -> None:
 
 
 def _ratings(line: Line) -> Range:
-    return line.number("RATEA"), line.number("RATEC")
+    """With no RATEA, the scheduler keeps the lesser of the other two."""
+    lasting, *brief = (line.number(it) for it in ("RATEA", "RATEB", "RATEC"))
+    return lasting or min(filter(None, brief), default=0), brief[1]
 
 
 def _read_limits(records: Records, source: Source) -> None:
