@@ -73,7 +73,7 @@ pub(crate) struct Meaning {
     pub feeder_taps: bool,
     /// That generation which takes no orders may exceed its forecast by the stated error.
     pub surplus: bool,
-    /// That a spare column which may say whether, when or how much a device counts is refused.
+    /// That a spare column is refused unless it has a reason to pass.
     pub spare_conditions: bool,
     /// That a substation's last tap need only lift its busbar a little above the bottom of the band.
     pub low_lift: bool,

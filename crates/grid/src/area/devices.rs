@@ -66,7 +66,10 @@ pub(super) fn read(
     let Some(table) = problems.keep(Table::parse_as(meaning, DEVICES, bytes, &COLUMNS[..4])) else {
         return;
     };
-    if problems.keep(check_header(&table)).is_none() {
+    if problems
+        .keep(table.check_distinct(&known_columns()))
+        .is_none()
+    {
         return;
     }
     let nodes = circuit.map(Circuit::nodes_by_number);
@@ -82,7 +85,7 @@ pub(super) fn read(
         warnings.extend(ignored.flatten());
     }
     if meaning.spare_conditions && is_header_sound {
-        problems.keep(table.check_spare(&known_columns()));
+        problems.keep(table.spare(&known_columns()).check());
     }
     let has_controls =
         meaning.controls && CONTROL_COLUMNS.iter().any(|it| table.column(it).is_some());
@@ -128,31 +131,6 @@ fn check_titles(table: &Table, nodes: Option<&HashMap<u64, usize>>) -> Result<()
         ("kind", &|it| named_kind(it).is_some()),
         ("p_mw", &|it| any_number(it).is_some()),
     ])
-}
-
-/// Spare columns are harmless and unused ones may be left out, but both at once may be a misspelling.
-fn check_header(table: &Table) -> Result<()> {
-    let known = known_columns();
-    table.check_distinct(&known)?;
-    let missing: Vec<&str> = COLUMNS
-        .into_iter()
-        .filter(|name| table.column(name).is_none())
-        .collect();
-    match table
-        .names()
-        .iter()
-        .find(|name| !known.contains(&key(name).as_str()))
-    {
-        Some(unknown) if !missing.is_empty() => {
-            let cause = format!(
-                "{} is unknown, and these columns are missing: {}",
-                quoted(unknown),
-                missing.join(", ")
-            );
-            Err(Error::new(DEVICES, "header", cause))
-        }
-        _ => Ok(()),
-    }
 }
 
 /// A rare column is seldom there, so only a spare one's name can show that a limit would be lost.

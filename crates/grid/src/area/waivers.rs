@@ -1,4 +1,4 @@
-//! Reads files that were in force under 0.4.0 or 0.5.0 and are refused today, which must not stop their area.
+//! Reads files that were in force under an earlier release and are refused today, which must not stop their area.
 
 use super::{Area, AreaFiles, Conditions};
 use crate::{Edition, Error, Meaning, Result, limits};
@@ -41,7 +41,12 @@ impl Area {
             let stricter = Self::with_day(files, lenient).map_err(|refusal| *waived = refusal);
             Some(stricter.unwrap_or(area))
         };
-        let latest = Self::with_day(files, Edition::Fifth.meaning()).ok();
+        let with_any_columns = Meaning {
+            spare_conditions: false,
+            ..Meaning::default()
+        };
+        let latest = [with_any_columns, Edition::Fifth.meaning()].into_iter();
+        let latest = latest.flat_map(|it| Self::with_day(files, it)).next();
         let Some(mut area) = latest.or_else(|| earliest(&mut waived)) else {
             return today;
         };

@@ -25,12 +25,17 @@ const NEXT_LEVEL: f64 = 1.2;
 /// Ratings were scaled alike if their factors differ by less than this share.
 const SAME_FACTOR: f32 = 1e-3;
 
+/// The same for ratings that were rounded afterwards.
+const ROUNDED_FACTOR: f32 = 0.02;
+
 /// One file's buses.
+#[derive(Clone)]
 pub(crate) struct Buses {
     all: Vec<Bus>,
     places: HashMap<u64, usize>,
 }
 
+#[derive(Clone)]
 struct Bus {
     number: u64,
     name: String,
@@ -44,6 +49,7 @@ struct Bus {
 }
 
 /// A branch, seen from one end.
+#[derive(Clone)]
 struct Way {
     to: usize,
     /// Hashes of all its figures, and of its impedance alone.
@@ -198,6 +204,47 @@ impl Buses {
         2 * then.clone().filter(|it| now.contains(it)).count() < then.count()
     }
 
+    /// By impedance, the branches' ratings in rising order.
+    fn ratings(&self) -> HashMap<u64, Vec<f32>> {
+        let mut ratings = HashMap::<_, Vec<_>>::new();
+        for way in self.all.iter().flat_map(|it| &it.ways) {
+            ratings
+                .entry(way.figures[1])
+                .or_default()
+                .extend(way.rating);
+        }
+        (ratings.values_mut()).for_each(|it| it.sort_by(f32::total_cmp));
+        ratings
+    }
+
+    /// Two files that differ by a season's ratings. Branches of one impedance can still be told apart by the
+    /// order of their ratings, if those have kept their proportions.
+    fn ranked(files: [&Self; 2]) -> [Self; 2] {
+        let ratings = files.map(Self::ratings);
+        let has_kept_proportions = |(impedance, then): (&u64, &Vec<f32>)| {
+            let now = ratings[1]
+                .get(impedance)
+                .filter(|it| it.len() == then.len())?;
+            let factor = now.last()? / then.last()?;
+            let is_alike = |(a, b): (&f32, &f32)| (b / (a * factor) - 1.0).abs() < ROUNDED_FACTOR;
+            let ties = |all: &[f32]| Vec::from_iter(all.windows(2).map(|it| it[0] == it[1]));
+            (then.iter().zip(now).all(is_alike) && ties(then) == ties(now)).then_some(*impedance)
+        };
+        let kept = HashSet::<_>::from_iter(ratings[0].iter().filter_map(has_kept_proportions));
+        [0, 1].map(|side| {
+            let mut file = files[side].clone();
+            for way in file.all.iter_mut().flat_map(|it| &mut it.ways) {
+                let (impedance, all) = (way.figures[1], &ratings[side][&way.figures[1]]);
+                let rank = way.rating.filter(|_| kept.contains(&impedance));
+                way.figures[0] = hash((
+                    impedance,
+                    rank.map(|own| all.partition_point(|it| *it < own)),
+                ));
+            }
+            file
+        })
+    }
+
     /// Each branch of a bus, by the number at its other end, and its figures or just its impedance.
     fn branches(&self, bus: &Bus, is_rerated: bool) -> Vec<(u64, u64)> {
         let mark = |it: &Way| (self.all[it.to].number, it.figures[usize::from(is_rerated)]);
@@ -260,7 +307,7 @@ impl Matching<'_> {
 
     /// Matches the buses that are just as they were. Gives those that have only gained branches, with their heirs.
     fn keep_whole_buses(&mut self) -> BTreeMap<usize, usize> {
-        let (mut grown, is_rerated) = (BTreeMap::new(), self.then.is_rerated_in(self.now));
+        let mut grown = BTreeMap::new();
         for (old, bus) in self.then.all.iter().enumerate() {
             let Some(new) = self
                 .heir(old)
@@ -269,8 +316,8 @@ impl Matching<'_> {
                 continue;
             };
             let (had, has) = (
-                self.then.branches(bus, is_rerated),
-                self.now.branches(&self.now.all[new], is_rerated),
+                self.then.branches(bus, false),
+                self.now.branches(&self.now.all[new], false),
             );
             if had == has {
                 self.join((old, new));
@@ -406,6 +453,8 @@ pub struct Renumbering(HashMap<u64, (String, Option<u64>)>);
 
 impl Renumbering {
     pub(crate) fn between(then: &Buses, now: &Buses) -> Self {
+        let ranked = then.is_rerated_in(now).then(|| Buses::ranked([then, now]));
+        let [then, now] = ranked.as_ref().map_or([then, now], |it| it.each_ref());
         let mut matching = Matching {
             then,
             now,

@@ -20,6 +20,7 @@ use crate::{Error, Meaning, Result, limits, text};
 use number::Marks;
 pub(crate) use number::parse as any_number;
 use slips::Slips;
+pub use spare::Spare;
 pub use write::{Cell, Writer};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -35,6 +36,7 @@ pub struct Table {
     /// The rows above the header, and what stands between the file's cells.
     titles: Vec<StringRecord>,
     delimiter: u8,
+    has_line_end: bool,
     /// Every row's cells, end to end.
     cells: StringRecord,
     lines: Vec<u64>,
@@ -146,6 +148,7 @@ impl Table {
             names,
             titles,
             delimiter,
+            has_line_end: text.contains(['\r', '\n']),
             cells: StringRecord::new(),
             lines: Vec::new(),
             marks: Marks::default(),

@@ -478,4 +478,15 @@ fn a_branch_may_take_its_twins_old_rating_if_their_buses_can_be_told_apart() {
         let found = spurs(ratings, has, more).renumbering(&spurs([10.0, 9.0], had, more));
         assert_eq!(found.is_empty(), has_stayed, "{ratings:?} {has:?} {more}");
     }
+    // Every other branch has its summer rating too.
+    let summer = |ratings| {
+        spurs(
+            ratings,
+            [1.0; 2],
+            "mpc.branch(:, 6) = 0.9 * mpc.branch(:, 6);",
+        )
+    };
+    let winter = spurs([10.0, 5.0], [1.0; 2], "");
+    assert!(summer([10.0, 5.0]).renumbering(&winter).is_empty());
+    assert_eq!(summer([5.0, 10.0]).renumbering(&winter).number(3), Some(4));
 }

@@ -1,6 +1,7 @@
 //! Columns that nothing reads.
 
 use flexgate_grid::table::Table;
+use proptest::prelude::*;
 
 /// Each list's name, the columns that are read, and a row of them.
 const LISTS: [[&str; 3]; 4] = [
@@ -24,13 +25,13 @@ fn refusal([file, header, row]: [&str; 3], column: &str) -> Option<String> {
 }
 
 #[track_caller]
-fn assert_refused(lists: &[[&str; 3]], question: &str, columns: &[&str]) {
+fn assert_refused(lists: &[[&str; 3]], columns: &[&str]) {
     for (&list, column) in lists
         .iter()
         .flat_map(|it| columns.iter().map(move |own| (it, own)))
     {
         let (said, name) = (refusal(list, column), column.split('|').next().unwrap());
-        let is_named = |it: &String| it.contains(name) && it.contains(&format!("say {question} a"));
+        let is_named = |it: &String| it.contains(name) && it.contains("note_");
         assert!(
             said.as_ref().is_some_and(is_named),
             "{column} in {}: {said:?}",
@@ -43,23 +44,24 @@ fn assert_refused(lists: &[[&str; 3]], question: &str, columns: &[&str]) {
 fn one_that_may_say_whether_a_row_counts_is_refused_by_name() {
     let columns = [
         "in_service|True|False",
-        "inService|0",
         "active|False|False",
         "Enabled|no",
         "status|cancelled",
         "Status|1|0",
         "BR_STATUS|0",
-        "outserv|1",
         "out of service|x|",
         "is_deleted|true",
         "quality|good|suspect",
-        "controllable|False",
         "storniert|ja|",
         "gültig|1|0",
         "situation|in service|out of service",
     ];
-    assert_refused(&LISTS, "whether", &columns);
-    assert_refused(&LISTS[1..2], "whether", &["in_service|True"]);
+    assert_refused(&LISTS, &columns);
+    assert_refused(&LISTS[1..2], &["in_service|True"]);
+    assert_refused(
+        &[LISTS[0], LISTS[2], LISTS[3]],
+        &["inService|0", "outserv|1", "controllable|False"],
+    );
 }
 
 #[test]
@@ -74,14 +76,14 @@ fn so_is_one_that_may_say_when() {
         "commissioned|2019-05-01|2030-01-01",
         "build_year|2031",
     ];
-    assert_refused(&LISTS, "when", &columns);
+    assert_refused(&LISTS, &columns);
     let moments = [
         "time|2027-06-02T08:00:00Z",
         "period|88",
         "Termin|2.6.2027",
         "x|6/2/27",
     ];
-    assert_refused(&LISTS[..3], "when", &moments);
+    assert_refused(&LISTS[..3], &moments);
 }
 
 #[test]
@@ -94,7 +96,7 @@ fn so_is_one_that_may_say_how_much() {
         "sign|-1",
         "unit|kW",
     ];
-    assert_refused(&LISTS, "how much", &columns);
+    assert_refused(&LISTS, &columns);
     let limits = [
         "max_mw|0",
         "available_mw|1.5",
@@ -105,7 +107,7 @@ fn so_is_one_that_may_say_how_much() {
         "plan_profile|market",
         "reserve_mw|10",
     ];
-    assert_refused(&LISTS[..3], "how much", &limits);
+    assert_refused(&LISTS[..3], &limits);
 }
 
 #[test]
@@ -150,7 +152,7 @@ fn a_label_passes_and_so_does_a_column_that_changes_nothing() {
 #[test]
 fn cells_that_say_off_in_words_are_refused_under_any_name() {
     let void = ["approval|approved|rejected", "workflow|Draft|released"];
-    assert_refused(&LISTS, "whether", &void);
+    assert_refused(&LISTS, &void);
     let stopped = [
         "connection|connected|disconnected",
         "lifecycle|existing|planned",
@@ -164,23 +166,18 @@ fn cells_that_say_off_in_words_are_refused_under_any_name() {
         "type|actual|planned",
     ];
     let lists = [LISTS[0], LISTS[2]];
-    assert_refused(&lists, "whether", &stopped);
+    assert_refused(&lists, &stopped);
     assert_refused(
         &lists,
-        "when",
         &[
             "go_live||Q3 2028",
             "cod|20200101|20300101",
             "daily|08:00-16:00",
         ],
     );
-    assert_refused(&lists, "how much", &["coincidence|1|0.3"]);
-    assert_refused(
-        &LISTS[1..2],
-        "whether",
-        &["status|completed", "x|in service"],
-    );
-    assert_refused(&LISTS[..1], "whether", &["position|closed|open"]);
+    assert_refused(&lists, &["coincidence|1|0.3"]);
+    assert_refused(&LISTS[1..2], &["status|completed", "x|in service"]);
+    assert_refused(&LISTS[..1], &["position|closed|open"]);
 }
 
 #[test]
@@ -206,8 +203,93 @@ fn an_asset_registers_labels_pass() {
         (opened, "normal_position|closed"),
         (LISTS[1], "type|planned|forced"),
         (LISTS[1], "type|planned"),
-        (LISTS[3], "mode|auto|off"),
+        (LISTS[1], "inService|0"),
     ] {
         assert_eq!(refusal(list, column), None, "{column} in {}", list[0]);
+    }
+}
+
+#[test]
+fn a_label_word_excuses_no_other_word_of_its_name() {
+    let columns = [
+        "status_id|operating|retired",
+        "StatusDescription|Cancelled",
+        "project_phase|planned",
+        "in_service_by|2028-06-01",
+        "unit_name|kW",
+        "EinheitBetriebsstatus|In Betrieb|Endgültig stillgelegt",
+        "situation|out of service (fire)",
+        "decommissioning_year|2025",
+        "k|0.5",
+        "number|3",
+        "ausser_betrieb|true|true",
+        "verfügbar|0|0",
+        "not_cancelled|false",
+    ];
+    assert_refused(&LISTS, &columns);
+    assert_refused(&LISTS[1..2], &["out_of_service|false"]);
+}
+
+#[test]
+fn a_file_in_force_excuses_only_its_own_unknown_columns() {
+    let spare = |column: &str, cell: &str| {
+        let text = format!("id,{column}\nshed,{cell}\n");
+        let table = Table::parse("outages.csv", text.as_bytes(), &["id"]);
+        table.unwrap().spare(&["id"])
+    };
+    let in_force = spare("anlage", "A7");
+    assert!(in_force.check().is_err());
+    assert_eq!(spare("anlage", "B2").check_after(Some(&in_force)), Ok(()));
+    for (column, cell) in [
+        ("anlage", "cancelled"),
+        ("anlage", "2030-01-01"),
+        ("werk", "A7"),
+    ] {
+        assert!(spare(column, cell).check_after(Some(&in_force)).is_err());
+    }
+    let off = spare("active", "false");
+    assert!(off.check_after(Some(&off)).is_err());
+}
+
+#[test]
+fn a_header_alone_empties_a_list() {
+    for text in [
+        "id",
+        "id,reason",
+        "id,Serial Number,in_service\r\n",
+        ",id,note_x\n",
+    ] {
+        let table = Table::parse_list("outages.csv", text.as_bytes(), &["id"], &[]);
+        assert_eq!(table.unwrap().rows().len(), 0);
+    }
+    assert!(Table::parse_list("outages.csv", b"id,near,far\n", &["id"], &[]).is_err());
+}
+
+proptest! {
+    /// No listed word has a `zx`.
+    #[test]
+    fn a_column_with_an_unlisted_word_never_passes(
+        list in prop::sample::select(&LISTS),
+        name in "(|owner_|unit_|from_|status_|updated_|p_)zx[a-z]{0,6}(|_id|_name|_at|_kw|_note)",
+        cell in "true|1|0|7.5|A7|retired|2019-05-01",
+    ) {
+        let column = format!("{name}|{cell}|{cell}");
+        prop_assert!(refusal(list, &column).is_some());
+    }
+
+    #[test]
+    fn a_list_that_has_lost_its_line_ends_is_refused(
+        [file, header, row] in prop::sample::select(&LISTS),
+        labels in prop::collection::vec("owner|reason|note|note_x|serial_number|from_bus|in_service", 0..3),
+        first in "[a-z]{3,6}|[0-9]{1,3}|Plant|Line [0-9]",
+        cell in "|owner|true|7|tower work",
+        rows in 1..4_usize,
+    ) {
+        let rest = row.split(',').skip(1).chain(labels.iter().map(|_| &*cell));
+        let row = Vec::from_iter([&*first].into_iter().chain(rest)).join(",");
+        let read = Vec::from_iter(header.split(','));
+        let names = Vec::from_iter(read.iter().copied().chain(labels.iter().map(|it| &**it)));
+        let text = names.join(",") + &row.repeat(rows);
+        prop_assert!(Table::parse_list(file, text.as_bytes(), &read, &[]).is_err(), "{}", text);
     }
 }

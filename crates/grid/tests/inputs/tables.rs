@@ -343,7 +343,7 @@ fn a_misspelt_limit_is_not_taken_for_a_spare_column() {
         with_column(name).is_refused(&[name, meant]);
     }
     for name in ["max_v_pu", "p_peak_mw", "e_max_mwh"] {
-        with_column(name).is_refused(&[name, "how much"]);
+        with_column(name).is_refused(&[name, "note_"]);
     }
     for name in ["owner", "farm", "note_max_v_pu", "annual_mwh"] {
         assert_eq!(with_column(name).day().digest(), sample().day().digest());

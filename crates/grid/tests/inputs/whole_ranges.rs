@@ -68,7 +68,7 @@ fn dated() -> Import {
 }
 
 #[test]
-fn a_spare_column_that_holds_a_curve_is_refused_and_any_other_is_listed() {
+fn a_spare_column_that_holds_a_curve_is_refused_and_a_label_is_listed() {
     for name in ["Q(U)", "q_of_u (pu:Mvar)", "q_of_u_pu", "q_u", "Kennlinie"] {
         with_column(name, "1.03:0 1.07:-0.6").is_refused(&[name]);
     }
@@ -77,8 +77,8 @@ fn a_spare_column_that_holds_a_curve_is_refused_and_any_other_is_listed() {
         with_column(name, "").day();
     }
     for (name, cell) in [
-        ("visits", "8:00 17:30"),
-        ("PV", "yes"),
+        ("note_visits", "8:00 17:30"),
+        ("plant", "yes"),
         ("owner", "Mill: east"),
     ] {
         assert!(

@@ -85,7 +85,7 @@ pub struct Inputs {
     units: Vec<Unit>,
     meter: Vec<Reading>,
     /// By list, why a new one like it is refused.
-    misread: BTreeMap<&'static str, String>,
+    misread: misread::Misread,
     /// Why no unit has its plan. Only a file that 0.5.0 took, which read no plans, can be in force so.
     unread_plans: Option<String>,
     contingencies: Contingencies,
@@ -255,7 +255,7 @@ impl Inputs {
                 units::parse(it, case, &catalogue, profiles)
             })?,
             meter: any(bytes(METER), |it| units::meter(it, case, &catalogue))?,
-            misread: misread::find(&bytes, case, &catalogue),
+            misread: misread::Misread::find(&bytes, case, &catalogue),
             contingencies: any(bytes(CONTINGENCIES), |it| {
                 Contingencies::parse(it, case, &catalogue)
             })?,
@@ -267,7 +267,7 @@ impl Inputs {
         };
         let plans = bytes(UNITS).map(|it| units::add_plans(&mut inputs.units, it, case, profiles));
         if let Some(Err(error)) = plans {
-            inputs.misread.insert(UNITS, error.to_string());
+            inputs.misread.others.insert(UNITS, error.to_string());
             inputs.unread_plans = Some(error.to_string());
         }
         Ok(inputs)

@@ -12,7 +12,7 @@ use summary::{MissedOrder, Part};
 use super::outages::span;
 use super::{Inputs, ORDERS};
 
-const COLUMNS: [&str; 5] = ["area", "from", "until", "min_mw", "max_mw"];
+pub const COLUMNS: [&str; 5] = ["area", "from", "until", "min_mw", "max_mw"];
 /// Far past any area's exchange.
 const MOST_MW: f64 = 1e5;
 const UNBOUNDED: [f64; 2] = [f64::NEG_INFINITY, f64::INFINITY];
@@ -34,7 +34,7 @@ impl Order {
 }
 
 pub fn parse(bytes: &[u8]) -> grid::Result<Orders> {
-    let table = Table::parse_list(ORDERS, bytes, &COLUMNS, &[])?;
+    let table = Table::parse(ORDERS, bytes, &COLUMNS)?;
     let is_number = |it: &str| it.replace(',', ".").parse::<f64>().is_ok();
     for bound in ["min_mw", "max_mw"] {
         table.check_titles(&[(bound, &is_number)])?;

@@ -63,11 +63,7 @@ impl InputReader {
 
     /// Each way in which these inputs may give a schedule that looks better than it is, or none.
     pub fn doubts(&self, inputs: &Inputs) -> Vec<Alarm> {
-        let misread = inputs
-            .misread
-            .values()
-            .cloned()
-            .reduce(|all, it| all + "; " + &it);
+        let misread = inputs.misread.causes().reduce(|all, it| all + "; " + &it);
         let mut alarms = Vec::from_iter(misread.map(|it| Alarm::notice("misread", it)));
         let lines = (inputs.grid.case().branches.iter()).filter(|it| it.in_service);
         let (all, unrated) = (
@@ -117,12 +113,16 @@ impl Reader for InputReader {
 
     fn admit(&self, name: &str, inputs: &Inputs, before: Option<&Inputs>) -> Result<(), String> {
         let shares = |it: &Inputs| it.check_shares(self.start);
-        inputs.misread.get(name).cloned().map_or(Ok(()), Err)?;
+        inputs.misread.admit(name, before.map(|it| &it.misread))?;
         match name {
             PROFILES => shares(inputs),
             ORDERS => self.check_ordered(inputs),
             UNITS | LOADS if before.map(shares) != Some(shares(inputs)) => shares(inputs),
             _ => Ok(()),
+        }?;
+        match [PROFILES, LOADS].contains(&name) {
+            true => inputs.check_tenfold(before, self.start),
+            false => Ok(()),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use grid::matpower::{Case, Generator, Part};
 use grid::table::{Row, Table};
-use grid::{Error, Forecast, PERIOD};
+use grid::{Forecast, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
 use super::market::{self, Market};
@@ -12,9 +12,6 @@ use super::rows::{Catalogue, Mention, Named};
 use super::{METER, UNITS, profiles};
 
 pub const COLUMNS: [&str; 4] = ["floor_profile", "limit_profile", "ramp_mw", "response"];
-
-/// A column whose name starts so is no misspelt limit.
-const LABELS: [&str; 4] = ["note", "remark", "comment", "name"];
 
 pub const METER_COLUMNS: [&str; 3] = ["time", "generator", "p_mw"];
 
@@ -101,7 +98,7 @@ pub fn parse(
     forecast: Option<&Forecast>,
 ) -> grid::Result<Vec<Unit>> {
     let table = Table::parse(UNITS, bytes, &["generator"])?;
-    check_header(&table)?;
+    table.check_distinct(&COLUMNS)?;
     table.check_titles(&[("generator", &|it| {
         catalogue.of(Part::Generators).row(&it.into()).is_ok()
     })])?;
@@ -152,32 +149,6 @@ pub fn add_plans(
         .zip(all)
         .for_each(|(unit, market)| unit.market = market);
     Ok(())
-}
-
-/// Any of the [`COLUMNS`] may be left out, so a misspelt one would lift its limits.
-fn check_header(table: &Table) -> grid::Result<()> {
-    table.check_distinct(&COLUMNS)?;
-    let known = COLUMNS
-        .iter()
-        .chain(&market::COLUMNS)
-        .chain(&["generator"])
-        .filter_map(|it| table.column(it));
-    let is_label = |at: usize| {
-        let name = table.names()[at].to_lowercase();
-        LABELS.iter().any(|it| name.starts_with(it))
-    };
-    let other =
-        (0..table.names().len()).find(|at| !known.clone().any(|it| it == *at) && !is_label(*at));
-    let other = other.map(|at| &table.names()[at]);
-    let missing = COLUMNS.iter().filter(|it| table.column(it).is_none());
-    let missing = missing.min_by_key(|it| other.map(|other| strsim::osa_distance(it, other)));
-    let Some((other, missing)) = other.zip(missing) else {
-        return Ok(());
-    };
-    let cause = format!(
-        "it has no column {missing}, but has {other:.40?}: rename that, or add an empty {missing}"
-    );
-    Err(Error::new(UNITS, "header", cause))
 }
 
 /// Refuses what 0.4.0 took: a reading above the header, one with its sign turned round, or two that disagree.

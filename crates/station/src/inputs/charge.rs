@@ -12,7 +12,7 @@ use jiff::{SignedDuration, Timestamp};
 
 use super::arrival::Arrivals;
 use super::review_list::{ReviewList, Verdict};
-use super::{CHARGE, Inputs, check_spare};
+use super::{CHARGE, Inputs};
 use crate::clock::Sighting;
 use crate::record::gain::SAME_MWH;
 
@@ -23,6 +23,9 @@ const GAUGE_ERROR: f64 = 0.02;
 
 /// Vehicles that come late take a charger past its range. This many times past it is another unit.
 const MOST_LEEWAYS: f64 = 50.0;
+
+/// With more rows in range than this for each that seems to be in kWh, those are gauges' faults.
+const MOST_NEARLY_EMPTY: usize = 4;
 
 /// When a store was read and its state, or why that isn't known.
 pub type Reading = Result<(Timestamp, f64), String>;
@@ -138,7 +141,7 @@ impl Charges {
         for document in review_list.unjudged(CHARGE) {
             let revision = document.id.name.revision;
             let above = documents.partition_point(|it| it.id.name.revision <= revision);
-            let checked = check_spare(document, &COLUMNS);
+            let checked = review_list.check_spare(document, &COLUMNS);
             let verdict = match checked.and_then(|()| Rows::parse(&document.bytes, &stores)) {
                 Err(cause) => Verdict::Refused(cause.to_string()),
                 Ok(rows) if rows.are_replaced(&documents[above..], review_list.arrivals) => {
@@ -270,7 +273,7 @@ impl ReviewList<'_> {
 impl Rows {
     pub fn parse(bytes: &[u8], stores: &Stores) -> grid::Result<Self> {
         let (table, mut rows) = (Table::parse(CHARGE, bytes, &COLUMNS)?, Self::default());
-        let mut out_of_range = Vec::new();
+        let (mut out_of_range, mut in_kwh, mut in_mwh) = (Vec::new(), Vec::new(), 0);
         for row in table.rows() {
             let Some(store) = stores.get(row.text("id")) else {
                 let remark = row.bad_cell("id", "which is not a battery or a charger of this area");
@@ -279,7 +282,10 @@ impl Rows {
                 continue;
             };
             let reading = row.time("time").and_then(|time| {
-                let state = rows.within_range(row, row.number("mwh")?, store);
+                let mwh = row.number("mwh")?;
+                let state = rows.within_range(row, mwh, store);
+                in_mwh += usize::from(state.is_ok() && mwh != 0.0);
+                in_kwh.extend(state.clone().err().filter(|_| fits_as_kwh(mwh, store)));
                 Ok((time, state.inspect_err(|it| out_of_range.push(it.clone()))?))
             });
             let reading = match (rows.by_store.remove(&store.id), reading) {
@@ -297,7 +303,15 @@ impl Rows {
         if out_of_range.len() > (table.rows().len() / 2).max(1) {
             return Err(out_of_range.swap_remove(0));
         }
-        Ok(rows)
+        // A store that is all but empty is in range in either unit.
+        match in_kwh.first() {
+            Some(cause) if in_mwh <= MOST_NEARLY_EMPTY * in_kwh.len() => Err(grid::Error::new(
+                CHARGE,
+                "",
+                format!("is it in kWh? {cause}"),
+            )),
+            _ => Ok(rows),
+        }
     }
 
     fn all_bad(bytes: &[u8], stores: &Stores, cause: &grid::Error) -> Self {
@@ -345,6 +359,11 @@ impl Rows {
         }
         Ok(state)
     }
+}
+
+fn fits_as_kwh(figure: f64, store: &Device) -> bool {
+    let range = store.energy_max - store.energy_min.min(0.0);
+    (MOST_LEEWAYS..=1e3 * (1.0 + GAUGE_ERROR)).contains(&(figure.abs() / range))
 }
 
 pub fn in_future(time: Timestamp) -> String {

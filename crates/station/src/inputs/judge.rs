@@ -111,6 +111,7 @@ impl Judge {
             arrivals: &arrivals,
             now,
             may_judge: false,
+            misread: (self.current.as_ref()).map_or_else(BTreeMap::new, |it| it.misread.clone()),
             may_relent: std::mem::replace(&mut self.horizon, review.horizon.clone())
                 != self.horizon,
         };
@@ -258,6 +259,7 @@ impl Judge {
             files: set.files,
             value: set.value,
             refused: BTreeMap::new(),
+            misread: review_list.misread.clone(),
             used: used.collect(),
             meter: meter.map_or_else(Default::default, |it| {
                 (revision(it), self.meter.rows[&it.id].clone())
@@ -482,6 +484,6 @@ fn is_same(one: &InForce, other: &InForce) -> bool {
         && Arc::ptr_eq(&one.charges, &other.charges)
         && (&one.files, &one.used, &one.refused) == (&other.files, &other.used, &other.refused)
         && (&one.meter, &one.switches) == (&other.meter, &other.switches)
-        && one.is_provisional == other.is_provisional
+        && (one.is_provisional, &one.misread) == (other.is_provisional, &other.misread)
         && (came(one), one.awaits_verdicts) == (came(other), other.awaits_verdicts)
 }

@@ -5,11 +5,23 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::Path;
 
 use documents::Files;
-use grid::table::{Row, Table};
+use grid::table::{Row, Spare, Table};
 use grid::{Area, Conditions, Error, Reference, Result};
 
 use super::offline::{read_files, read_lists};
 use super::{OUTAGES, SWITCHING, TIE_SWITCHES, keyed};
+
+const COLUMNS: [&str; 2] = ["branch", "closed"];
+
+/// Of each list. They are judged when a list is admitted, so that one in force goes on counting.
+pub(super) fn spare(files: &Files) -> Result<BTreeMap<&'static str, Spare>> {
+    let lists = [(SWITCHING, &COLUMNS[..]), (OUTAGES, &["id"])].into_iter();
+    let tables = lists.filter_map(|(name, read)| {
+        let table = Table::parse(name, &files.get(name)?.bytes, read);
+        Some(table.map(|it| (name, it.spare(read))))
+    });
+    tables.collect()
+}
 
 /// Adds what the lists in an area's folder say.
 pub fn with_lists(folder: &Path, mut conditions: Conditions) -> Result<Conditions> {
@@ -17,6 +29,7 @@ pub fn with_lists(folder: &Path, mut conditions: Conditions) -> Result<Condition
     if files.is_empty() {
         return Ok(conditions);
     }
+    spare(&files)?.values().try_for_each(Spare::check)?;
     let area = Area::parse_in_force(&read_files(folder)?)?;
     let (switching, misread) = switching(&files, &area, &BTreeMap::new())?;
     conditions.branches = switching.iter().map(|(row, it)| (*row, it.1)).collect();
@@ -29,8 +42,7 @@ pub(super) fn outages(files: &Files, area: &Area) -> Result<BTreeSet<String>> {
     let Some(file) = files.get(OUTAGES) else {
         return Ok(BTreeSet::new());
     };
-    Table::parse_list(OUTAGES, &file.bytes, &["id"], &[])?
-        .check_titles(&[("id", &|it| ids.contains(it))])?;
+    Table::parse(OUTAGES, &file.bytes, &["id"])?.check_titles(&[("id", &|it| ids.contains(it))])?;
     let outages = keyed((OUTAGES, &file.bytes), &["id"], |row| {
         match ids.contains(row.text("id")) {
             true => Ok((row.text("id").to_owned(), ())),
@@ -48,7 +60,6 @@ pub(super) fn switching(
     area: &Area,
     ties: &BTreeMap<String, usize>,
 ) -> Result<(Switching, Option<Error>)> {
-    const COLUMNS: [&str; 2] = ["branch", "closed"];
     let Some(file) = files.get(SWITCHING) else {
         return Ok(Default::default());
     };
@@ -58,7 +69,7 @@ pub(super) fn switching(
         })
     };
     let is_branch = |it: &str| area.branches().row(&it.into()).is_ok();
-    let titles = Table::parse_list(SWITCHING, &file.bytes, &COLUMNS, &[])?
+    let titles = Table::parse(SWITCHING, &file.bytes, &COLUMNS)?
         .check_titles(&[("branch", &is_branch), ("closed", &|it| !it.is_empty())]);
     match titles.and_then(|()| read(&|row| area.branches().reference_in(row, "branch"))) {
         Ok(list) => Ok((list, None)),

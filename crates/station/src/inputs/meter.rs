@@ -9,7 +9,7 @@ use agent::MeterRows;
 use documents::{Document, Id, Revision};
 
 use super::review_list::{ReviewList, Verdict, revision};
-use super::{Inputs, METER, check_spare, keyed};
+use super::{Inputs, METER, keyed};
 
 pub const COLUMNS: [&str; 3] = ["time", "p_mw", "q_mvar"];
 
@@ -55,7 +55,7 @@ impl Meter {
                     .map(|()| rows),
             };
             // The gateway of 0.5.0 marked its files by such a column.
-            let checked = check_spare(document, &COLUMNS).or_else(|it| {
+            let checked = review_list.check_spare(document, &COLUMNS).or_else(|it| {
                 (revision(document) <= Revision::FIRST.amended())
                     .then_some(())
                     .ok_or(it)

@@ -23,7 +23,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use agent::MeterRows;
-use documents::{Document, Files, Id, Revision};
+use documents::{Files, Id, Revision};
 use grid::table::{Cell, Row, Table, Writer};
 use grid::{AreaFiles, Result};
 use jiff::Timestamp;
@@ -84,6 +84,8 @@ pub struct InForce {
     pub value: std::result::Result<Arc<Inputs>, String>,
     /// By file, why its last delivery is not in force.
     pub refused: BTreeMap<String, String>,
+    /// By file of readings, the spare columns that pass only because the last document had them too.
+    pub misread: BTreeMap<String, String>,
     /// The documents of those files.
     pub used: Vec<Used>,
     /// Each forecast of which some row stands, in rising revision.
@@ -133,11 +135,6 @@ fn keyed<K: Ord, V>(
         }
     }
     Ok(values)
-}
-
-/// Refuses a new document with a spare column that may say whether, when or how much a row counts.
-fn check_spare(document: &Document, columns: &[&str]) -> Result<()> {
-    Table::parse_list(&document.id.name.file, &document.bytes, columns, &[]).map(drop)
 }
 
 pub fn table<'c>(

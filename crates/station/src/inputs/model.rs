@@ -23,6 +23,7 @@ pub struct Inputs {
     pub switched: Vec<Reference>,
     /// Why a new one like it is refused, if it is read as an earlier release did.
     pub misread_switching: Option<String>,
+    pub spare: BTreeMap<&'static str, grid::table::Spare>,
     /// See [`Area::note_moves`].
     pub(super) former_buses: Arc<BTreeMap<String, u64>>,
     pub(super) former_switched: BTreeSet<Reference>,
@@ -109,6 +110,7 @@ impl Reader<'_> {
             former_switched: succession::former_switched((files, &switched), previous),
             switched,
             misread_switching: misread_switching.map(|it| it.to_string()),
+            spare: lists::spare(files)?,
             former_buses: succession::former_buses((files, &area), previous),
             ties,
             outages: lists::outages(files, &area)?,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use documents::{Document, Id, Name, Revision};
+use grid::table::Table;
 
 use super::arrival::Arrivals;
 use crate::clock::{Now, Sighting};
@@ -43,6 +44,8 @@ pub struct ReviewList<'a> {
     pub arrivals: &'a Arrivals,
     pub now: Now,
     pub may_judge: bool,
+    /// As [`super::InForce::misread`].
+    pub misread: BTreeMap<String, String>,
     /// Whether anything has changed that a refusal may have rested on.
     pub may_relent: bool,
 }
@@ -70,6 +73,20 @@ impl<'a> ReviewList<'a> {
     /// The accepted one with the highest revision.
     pub fn highest(&self, file: &str) -> Option<&'a Document> {
         self.standing.get(file).copied()
+    }
+
+    /// Judges the spare columns of a new document of readings.
+    pub fn check_spare(&mut self, document: &Document, read: &[&str]) -> grid::Result<()> {
+        let file = &document.id.name.file;
+        let spare = |it: &Document| Table::parse(file, &it.bytes, read).map(|it| it.spare(read));
+        let own = spare(document)?;
+        let Err(cause) = own.check() else {
+            self.misread.remove(file);
+            return Ok(());
+        };
+        own.check_after(self.highest(file).and_then(|it| spare(it).ok()).as_ref())?;
+        self.misread.insert(file.clone(), cause.to_string());
+        Ok(())
     }
 
     /// Whether a higher revision is accepted.

@@ -82,6 +82,10 @@ pub(super) fn admit_list(
     inputs: &Inputs,
     previous: Option<&Inputs>,
 ) -> Result<(), String> {
+    if let Some(spare) = inputs.spare.get(name) {
+        let in_force = previous.and_then(|it| it.spare.get(name));
+        spare.check_after(in_force).map_err(|it| it.to_string())?;
+    }
     let misread = |it: &Inputs| it.misread_switching.clone().filter(|_| name == SWITCHING);
     let known = previous.and_then(misread);
     misread(inputs)

@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::review_list::{ReviewList, Verdict, revision};
-use super::{TIE_SWITCHES, check_spare, keyed, table};
+use super::{TIE_SWITCHES, keyed, table};
 
 const COLUMNS: [&str; 3] = ["time", "tie", "feeder"];
 
@@ -83,7 +83,8 @@ impl Switches {
 
     pub fn judge(&mut self, review_list: &mut ReviewList, ties: &[Tie]) {
         for document in review_list.unjudged(TIE_SWITCHES) {
-            let rows = check_spare(document, &COLUMNS)
+            let rows = review_list
+                .check_spare(document, &COLUMNS)
                 .and_then(|()| parse(&document.bytes, |id| is_among(ties, id)));
             let rows = rows.map_err(|it| it.to_string());
             let rows = rows.and_then(|it| review_list.arrivals.admit_switches(&it).map(|()| it));

@@ -15,7 +15,7 @@ use crate::record::Entry;
 /// Listed with the refused files while a new network has put another element in such a branch's place.
 pub const MOVED: &str = "branches";
 
-/// Likewise, while a `switching.csv` is in force that only an earlier release would have accepted.
+/// Likewise, while a list is in force that only an earlier release would have accepted.
 const MISREAD: &str = "misread";
 const TIE: &str = "the config file's tie ";
 
@@ -97,8 +97,12 @@ impl State {
             )
         });
         self.unused.remove(MISREAD);
-        self.unused
-            .extend(inputs.misread_switching.clone().map(|it| (MISREAD, it)));
+        let lists = inputs.spare.values().filter_map(|it| it.check().err());
+        let misread = (lists.map(|it| it.to_string()))
+            .chain(inputs.misread_switching.clone())
+            .chain(self.revision.misread.values().cloned());
+        let misread = misread.reduce(|all, it| all + "; " + &it);
+        self.unused.extend(misread.map(|it| (MISREAD, it)));
         self.unused.remove(MOVED);
         self.unused
             .extend(causes.into_iter().next().map(|it| (MOVED, it)));

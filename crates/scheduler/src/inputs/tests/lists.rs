@@ -79,11 +79,8 @@ fn a_bad_row_is_refused_by_its_line() {
         );
     }
     let misspelt = with(&[1], &[(UNITS, "generator,ramp\n1,5")]);
-    assert!(
-        reader()
-            .parse(&misspelt, None)
-            .is_err_and(|it| it.contains("\"ramp\""))
-    );
+    let refusal = reader().admit(UNITS, &reader().parse(&misspelt, None).unwrap(), None);
+    assert!(refusal.is_err_and(|it| it.contains("\"ramp\"") && it.contains("ramp_mw")));
 }
 
 #[test]
@@ -254,4 +251,70 @@ fn a_new_forecast_in_percent_or_mw_is_refused_and_a_stored_one_raises_an_alarm()
         assert!(admits(UNITS, Some(&inputs)) && admits(OUTAGES, Some(&inputs)));
         assert_eq!(reader().doubts(&inputs).is_empty(), is_sound, "{row}");
     }
+}
+
+#[test]
+fn a_stored_list_with_an_unknown_column_goes_on_counting_and_so_does_its_feed() {
+    let orders = |column: &str| {
+        let text = format!("area,from,until,min_mw,max_mw,{column}\na1,,2020-01-01T00:00Z,0,5,A7");
+        reader()
+            .parse(&with(&[1], &[(ORDERS, &text)]), None)
+            .unwrap()
+    };
+    let (stored, labelled) = (orders("vorgang"), orders("note_vorgang"));
+    assert!(
+        reader()
+            .doubts(&stored)
+            .iter()
+            .any(|it| format!("{it:?}").contains("vorgang"))
+    );
+    assert_eq!(reader().admit(ORDERS, &stored, Some(&stored)), Ok(()));
+    assert_eq!(reader().admit(ORDERS, &labelled, Some(&stored)), Ok(()));
+    assert!(reader().admit(ORDERS, &stored, Some(&labelled)).is_err());
+    assert!(
+        reader()
+            .admit(ORDERS, &orders("other"), Some(&stored))
+            .is_err()
+    );
+}
+
+#[test]
+fn a_span_in_one_cell_is_refused_and_a_true_offset_or_a_far_end_is_not() {
+    for (span, is_sound) in [
+        ("2027-06-01 10:00-23:59,", false),
+        ("2027-06-01T10:00-16:00,", false),
+        ("2027-06-01 08:00-10:00,", false),
+        ("2027-06-01 08:00-05:00,", true),
+        ("2027-06-01 03:00:00-05:00,", true),
+        ("2027-06-01T03:00-05:00,", true),
+        ("2027-06-01T10:00+14:00,9999-12-31T23:59:59Z", true),
+    ] {
+        let text = format!("branch,1,{span}");
+        let inputs = reader()
+            .parse(&with(&[1], &[(OUTAGES, &text)]), None)
+            .unwrap();
+        assert_eq!(
+            reader().admit(OUTAGES, &inputs, None).is_ok(),
+            is_sound,
+            "{span}"
+        );
+    }
+}
+
+#[test]
+fn only_a_load_of_one_mw_may_newly_pass_tenfold() {
+    let inputs = |mw: f64, factor: f64| {
+        let forecast = format!("time,load\n2027-06-01T12:00:00Z,{factor}");
+        let mut files = with(&[1], &[(PROFILES, &forecast)]);
+        let mut case = Case::parse(CASE, &files[CASE].bytes).unwrap();
+        case.buses.iter_mut().for_each(|it| it.load.re = 0.0);
+        case.buses[1].load.re = mw;
+        files.get_mut(CASE).unwrap().bytes = case.to_text("loaded").as_bytes().into();
+        reader().parse(&files, None).unwrap()
+    };
+    let admits = |mw, [before, now]: [f64; 2]| {
+        (reader().admit(PROFILES, &inputs(mw, now), Some(&inputs(mw, before)))).is_ok()
+    };
+    assert!(!admits(2.0, [0.75, 20.0]));
+    assert!(admits(2.0, [0.75, 9.0]) && admits(2.0, [15.0, 20.0]) && admits(1.0, [0.75, 20.0]));
 }
