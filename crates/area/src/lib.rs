@@ -131,7 +131,11 @@ async fn serve_as(
     }
     RealDisk::open(&outputs)?;
     let (disk, share) = (around.disk.clone(), OutputsLock::take(&outputs)?);
-    let kept = Kept::open(Arc::new(RealDisk::open(&config.folder)?)).await?;
+    let kept = Kept::open(
+        Arc::new(RealDisk::open(&config.folder)?),
+        station::inputs::RULES,
+    )
+    .await?;
     let (station, jobs) = StationRunner::new(area, config, around, kept);
     let upload_archive = async {
         if let Some(mut uploader) = uploader {

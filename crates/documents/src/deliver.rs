@@ -15,7 +15,7 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(20);
 
 /// Gives each file's name as it was kept, with its answer. If no process takes them, they are left in
-/// the folder with their markers. It blocks.
+/// the folder as one lot, with their markers. It blocks.
 pub fn deliver(
     folder: &dyn Disk,
     files: &[(String, Arc<[u8]>)],
@@ -54,7 +54,7 @@ fn leave(
             && let Some((name, bytes)) = entry.parse().ok().zip(folder.read(entry)?)
         {
             let waiting = Document::new(name, bytes, SystemTime::now());
-            holdings.documents.insert(waiting.id.clone(), waiting);
+            holdings.hold(waiting);
         }
     }
     let named = files
@@ -68,9 +68,9 @@ fn leave(
         folder.remove(&format!("{name}{ACK}"))?;
         disk::replace(folder, name, bytes)?;
     }
-    let mut answers = Vec::new();
+    let (mut answers, marker) = (Vec::new(), crate::lot::marker(&names)?);
     for name in names {
-        disk::replace(folder, &format!("{name}{MARKER}"), &[])?;
+        disk::replace(folder, &format!("{name}{MARKER}"), &marker)?;
         let text = format!("no process has taken it yet. One will answer in {name}{ACK}");
         answers.push((name, Answer::Pending(text)));
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use crate::{File, Name};
+use crate::{Context, File, Name};
 
 /// A retry has the same id. Two ids with one name are a dispute.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Document {
     pub bytes: Arc<[u8]>,
     /// When it first reached any copy. Its age counts from this, and nothing is ordered by it.
     pub arrived: SystemTime,
+    /// It is empty for a reading, and until the document is vetted or kept.
+    pub context: Arc<Context>,
 }
 
 impl Document {
@@ -32,6 +34,7 @@ impl Document {
             id: Id { name, digest },
             bytes,
             arrived: UNIX_EPOCH + Duration::from_nanos(nanoseconds(arrived)),
+            context: Arc::default(),
         }
     }
 

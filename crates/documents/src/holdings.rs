@@ -1,39 +1,50 @@
 //! What one copy holds at one moment.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ledger::Revision;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use crate::{Answer, Document, Id, Name};
+use crate::retired::{Retired, Version};
+use crate::{Answer, Context, Document, Id, Name};
 
-/// How many retired documents of each file are remembered by name and digest.
-///
-/// One that is forgotten and comes again is judged and retired again, which makes it the last to be
-/// forgotten. So no document is turned away unread, and copies still don't trade one for ever.
-pub const REMEMBERED: usize = 4096;
+const LAST: Revision = Revision {
+    epoch: u64::MAX,
+    number: u64::MAX,
+    amendment: u64::MAX,
+};
 
 /// The documents that are synced, with what is known of each. It only ever learns more.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Holdings {
     pub(crate) documents: BTreeMap<Id, Document>,
+    /// Models that no longer count, and that some of those were written for.
+    pub(crate) bases: BTreeMap<Id, Document>,
+    /// Each is synced before its document is.
+    pub(crate) contexts: BTreeMap<Id, Arc<Context>>,
+    /// The members of lots that are being written. They count as absent, so no crash leaves half of one.
+    pub(crate) unfinished: BTreeSet<Id>,
     /// Of those that are not retired.
     accepted: BTreeSet<Id>,
-    /// By file, in the order of their retirement.
-    retired: BTreeMap<String, Arc<VecDeque<Retired>>>,
+    pub(crate) retired: BTreeMap<String, Arc<Retired>>,
+    /// By file.
+    conflicts: BTreeMap<String, Conflict>,
     has_begun: bool,
     is_shared: bool,
     /// The first start's documents, until their plain files have been removed.
     pub(crate) moving: Vec<Id>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-struct Retired {
-    revision: Revision,
-    digest: Digest,
-    was_accepted: bool,
+/// A document that may be its sender's latest has got 409.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Conflict {
+    /// Its file, and the revision that must be passed to end it.
+    pub above: Name,
+    pub cause: String,
 }
 
 /// One thing that is known. These are stored, so add variants only at the end.
@@ -45,6 +56,30 @@ pub(crate) enum Fact {
     Accepted(Id),
     Retired(Id),
     Forgotten(Id),
+    Context(Id, Arc<Context>),
+    Unfinished(Vec<Id>),
+    Finished(Vec<Id>),
+    Conflict(Conflict),
+    /// This revision has been accepted elsewhere.
+    Passed(Name),
+}
+
+fn versions(revisions: RangeInclusive<Revision>) -> RangeInclusive<Version> {
+    (*revisions.start(), Digest([0; 32]))..=(*revisions.end(), Digest([u8::MAX; 32]))
+}
+
+pub(crate) fn id_of(file: &str, (revision, digest): Version) -> Id {
+    let name = Name::new(file, revision);
+    Id { name, digest }
+}
+
+fn ids(file: &str, revisions: RangeInclusive<Revision>) -> RangeInclusive<Id> {
+    let (first, last) = versions(revisions).into_inner();
+    id_of(file, first)..=id_of(file, last)
+}
+
+fn version(id: &Id) -> Version {
+    (id.name.revision, id.digest)
 }
 
 impl Holdings {
@@ -54,17 +89,37 @@ impl Holdings {
     }
 
     /// The same, of one file.
-    pub fn of<'a>(&'a self, file: &'a str) -> impl DoubleEndedIterator<Item = &'a Document> {
-        self.documents().filter(move |it| it.id.name.file == file)
+    pub fn of<'a>(&'a self, file: &str) -> impl DoubleEndedIterator<Item = &'a Document> + use<'a> {
+        (self.documents.range(ids(file, Revision::FIRST..=LAST))).map(|it| it.1)
+    }
+
+    /// Those of which a document is held.
+    pub fn files(&self) -> impl Iterator<Item = &str> {
+        let next = |last: &&Id| {
+            let end = ids(&last.name.file, LAST..=LAST).into_inner().1;
+            Some(self.documents.range((Excluded(end), Unbounded)).next()?.0)
+        };
+        std::iter::successors(self.documents.keys().next(), next).map(|it| &*it.name.file)
     }
 
     pub fn get(&self, id: &Id) -> Option<&Document> {
         self.documents.get(id)
     }
 
+    /// One of a [`crate::Basis`]'s models, though it may be retired. `None` if its bytes were damaged, or have
+    /// yet to come from the other copy.
+    pub fn basis(&self, id: &Id) -> Option<&Document> {
+        self.get(id).or_else(|| self.bases.get(id))
+    }
+
+    /// The models that documents were written for.
+    pub(crate) fn needed(&self) -> BTreeSet<&Id> {
+        self.contexts.values().flat_map(|it| it.models()).collect()
+    }
+
     /// Whether an active copy has accepted it, though it may have been retired since.
     pub fn is_accepted(&self, id: &Id) -> bool {
-        self.accepted.contains(id) || self.retirement(id).is_some_and(|it| it.was_accepted)
+        self.accepted.contains(id) || self.retirement(id) == Some(true)
     }
 
     pub fn is_retired(&self, id: &Id) -> bool {
@@ -78,16 +133,16 @@ impl Holdings {
 
     /// Every id of a file that is held, retired or lost, in no order.
     pub fn ids<'a>(&'a self, file: &'a str) -> impl Iterator<Item = Id> {
-        self.versions(file).map(move |(revision, digest)| Id {
-            name: Name::new(file, revision),
-            digest,
-        })
+        let all = self.versions(file, Revision::FIRST..=LAST);
+        BTreeSet::from_iter(all.into_iter().flatten())
+            .into_iter()
+            .map(|it| id_of(file, it))
     }
 
     /// The digests that are known under a name. More than one is a dispute.
     pub fn digests(&self, name: &Name) -> BTreeSet<Digest> {
-        let versions = self.versions(&name.file);
-        (versions.filter(|it| it.0 == name.revision).map(|it| it.1)).collect()
+        let all = self.versions(&name.file, name.revision..=name.revision);
+        all.into_iter().flatten().map(|it| it.1).collect()
     }
 
     /// Whether copies have kept different bytes under this name.
@@ -111,7 +166,24 @@ impl Holdings {
 
     /// The highest revision of a file that was ever kept, valid or not.
     pub fn highest(&self, file: &str) -> Option<Revision> {
-        self.versions(file).map(|it| it.0).max()
+        let all = self.versions(file, Revision::FIRST..=LAST).into_iter();
+        all.filter_map(|mut it| Some(it.next_back()?.0)).max()
+    }
+
+    /// The highest that was accepted.
+    pub fn standing(&self, file: &str) -> Option<Revision> {
+        let held = self.accepted.range(ids(file, Revision::FIRST..=LAST));
+        let held = held.map(|it| it.name.revision).next_back();
+        let mut retired = self
+            .retired
+            .get(file)
+            .into_iter()
+            .flat_map(|it| &it.verdicts);
+        held.max(
+            retired
+                .rfind(|it| *it.1 || Some(it.0.0) < held)
+                .map(|it| it.0.0),
+        )
     }
 
     /// Accepted documents whose bytes were damaged or deleted, with no higher one accepted since.
@@ -121,10 +193,17 @@ impl Holdings {
 
     /// Whether a higher revision of that file has been accepted.
     pub fn is_passed(&self, name: &Name) -> bool {
-        let is_above = |it: &Id| it.name.file == name.file && it.name.revision > name.revision;
-        let mut retired = self.retired_of(&name.file);
-        self.accepted.iter().any(is_above)
-            || retired.any(|it| it.was_accepted && it.revision > name.revision)
+        self.standing(&name.file) > Some(name.revision)
+    }
+
+    /// Each file's last, until a higher revision is accepted.
+    pub fn conflicts(&self) -> impl Iterator<Item = &Conflict> {
+        (self.conflicts.values()).filter(|it| !self.is_passed(&it.above))
+    }
+
+    pub(crate) fn lacks(&self, conflict: &Conflict) -> bool {
+        !self.is_passed(&conflict.above)
+            && self.conflicts.get(&conflict.above.file) < Some(conflict)
     }
 
     /// Whether the first start is over, after which a plain file is refused.
@@ -137,20 +216,33 @@ impl Holdings {
         self.is_shared
     }
 
-    fn versions<'a>(&'a self, file: &'a str) -> impl Iterator<Item = (Revision, Digest)> {
-        let lost = self.accepted.iter().filter(|it| self.get(it).is_none());
-        let ids = self.documents.keys().chain(lost);
-        (ids.filter(move |it| it.name.file == file))
-            .map(|it| (it.name.revision, it.digest))
-            .chain(self.retired_of(file).map(|it| (it.revision, it.digest)))
+    /// Those that are held, accepted and retired, each in rising order.
+    fn versions(
+        &self,
+        file: &str,
+        revisions: RangeInclusive<Revision>,
+    ) -> [Box<dyn DoubleEndedIterator<Item = Version> + '_>; 3] {
+        let (ids, versions) = (ids(file, revisions.clone()), versions(revisions));
+        let retired = self.retired.get(file).map(|it| it.verdicts.range(versions));
+        [
+            Box::new(self.documents.range(ids.clone()).map(|it| version(it.0))),
+            Box::new(self.accepted.range(ids).map(version)),
+            Box::new(retired.into_iter().flatten().map(|it| *it.0)),
+        ]
     }
 
-    fn retired_of(&self, file: &str) -> impl Iterator<Item = &Retired> {
-        self.retired.get(file).into_iter().flat_map(|it| it.iter())
+    /// Whether it was accepted, if it is remembered.
+    fn retirement(&self, id: &Id) -> Option<bool> {
+        let retired = self.retired.get(&id.name.file)?;
+        retired.verdicts.get(&version(id)).copied()
     }
 
-    fn retirement(&self, id: &Id) -> Option<&Retired> {
-        self.retired_of(&id.name.file).find(|it| it.is(id))
+    /// With the context that is known for it, if it has none.
+    pub(crate) fn hold(&mut self, mut document: Document) {
+        if let Some(context) = self.contexts.get(&document.id) {
+            document.context = context.clone();
+        }
+        self.documents.insert(document.id.clone(), document);
     }
 
     pub(crate) fn learn(&mut self, fact: Fact) {
@@ -162,34 +254,33 @@ impl Holdings {
             Fact::Retired(id) => self.retire(id),
             Fact::Forgotten(id) => {
                 self.documents.remove(&id);
+                self.contexts.remove(&id);
                 self.accepted.remove(&id);
                 if let Some(retired) = self.retired.get_mut(&id.name.file) {
-                    Arc::make_mut(retired).retain(|it| !it.is(&id));
+                    Arc::make_mut(retired).remove(version(&id));
                 }
             }
+            Fact::Context(id, more) => {
+                let context = self.contexts.entry(id.clone()).or_default();
+                Arc::make_mut(context).merge(&more);
+                if let Some(held) = self.documents.get_mut(&id) {
+                    held.context = context.clone();
+                }
+            }
+            Fact::Unfinished(ids) => self.unfinished.extend(ids),
+            Fact::Finished(ids) => self.unfinished.retain(|it| !ids.contains(it)),
+            Fact::Conflict(it) => drop(self.conflicts.insert(it.above.file.clone(), it)),
+            Fact::Passed(name) => (self.conflicts)
+                .retain(|file, it| *file != name.file || it.above.revision >= name.revision),
         }
     }
 
     fn retire(&mut self, id: Id) {
         self.documents.remove(&id);
+        self.contexts.remove(&id);
         let was_accepted = self.accepted.remove(&id);
-        let retired = Arc::make_mut(self.retired.entry(id.name.file.clone()).or_default());
-        match retired.iter_mut().find(|it| it.is(&id)) {
-            Some(known) => known.was_accepted |= was_accepted,
-            None => retired.push_back(Retired {
-                revision: id.name.revision,
-                digest: id.digest,
-                was_accepted,
-            }),
-        }
-        if retired.len() > REMEMBERED {
-            // The highest stays, since plain names are numbered above it.
-            let is_highest = retired
-                .iter()
-                .skip(1)
-                .all(|it| it.revision < retired[0].revision);
-            retired.remove(is_highest.into());
-        }
+        let retired = self.retired.entry(id.name.file.clone()).or_default();
+        Arc::make_mut(retired).add(version(&id), was_accepted);
     }
 
     /// The fewest facts that say all of this.
@@ -199,21 +290,19 @@ impl Holdings {
         facts.extend((!self.moving.is_empty()).then(|| Fact::Moving(self.moving.clone())));
         facts.extend(self.is_shared.then_some(Fact::Shared));
         for (file, retired) in &self.retired {
-            for it in retired.iter() {
-                let (name, digest) = (Name::new(file, it.revision), it.digest);
-                let id = Id { name, digest };
-                facts.extend(it.was_accepted.then(|| Fact::Accepted(id.clone())));
+            for (version, was_accepted) in retired.in_order() {
+                let id = id_of(file, version);
+                facts.extend(was_accepted.then(|| Fact::Accepted(id.clone())));
                 facts.push(Fact::Retired(id));
             }
         }
         // One whose bytes were lost may come back from the other copy.
         facts.extend(self.accepted.iter().cloned().map(Fact::Accepted));
+        let contexts = self.contexts.clone().into_iter();
+        facts.extend(contexts.map(|(id, it)| Fact::Context(id, it)));
+        let unfinished = Vec::from_iter(self.unfinished.iter().cloned());
+        facts.extend((!unfinished.is_empty()).then_some(Fact::Unfinished(unfinished)));
+        facts.extend(self.conflicts().cloned().map(Fact::Conflict));
         facts
-    }
-}
-
-impl Retired {
-    fn is(&self, id: &Id) -> bool {
-        self.revision == id.name.revision && self.digest == id.digest
     }
 }

@@ -11,8 +11,8 @@ use summary::Digest;
 use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 
 use crate::holdings::Fact;
-use crate::layout::{self, INDEX, INDEX_FORMAT, KEPT, stored_name};
-use crate::{Document, Holdings, Id, Name};
+use crate::layout::{self, BASES, INDEX, INDEX_FORMAT, KEPT, stored_name};
+use crate::{Conflict, Document, Holdings, Id, Name, Rules};
 
 const DRAFT: &str = "kept/draft";
 /// Where revision 0 goes if the other copy began with another.
@@ -24,6 +24,7 @@ const INDEX_SLACK_BYTES: u64 = 64 << 10;
 /// Every change is synced before it shows in the [`Holdings`], and is safe to repeat.
 pub struct Kept {
     disk: Arc<dyn Disk>,
+    rules: Rules,
     /// A change waits here, so a disk that hangs takes only one thread.
     writer: Arc<Mutex<Writer>>,
     published: watch::Receiver<Arc<Holdings>>,
@@ -36,6 +37,7 @@ pub struct Closed {
 
 pub(crate) struct Writer {
     pub holdings: Holdings,
+    rules: Rules,
     /// `None` until it has been written, and after a failure.
     index: Option<Log>,
     fresh_index_bytes: u64,
@@ -44,21 +46,24 @@ pub(crate) struct Writer {
 
 impl Kept {
     /// `disk` is the role's input folder.
-    pub async fn open(disk: Arc<dyn Disk>) -> io::Result<Arc<Self>> {
+    pub async fn open(disk: Arc<dyn Disk>, rules: Rules) -> io::Result<Arc<Self>> {
         let (sender, published) = watch::channel(Arc::default());
         let writer = Arc::new(Mutex::new(Writer {
             holdings: Holdings::default(),
+            rules,
             index: None,
             fresh_index_bytes: 0,
             published: sender,
         }));
         let kept = Self {
             disk,
+            rules,
             writer,
             published,
         };
         kept.change(|writer, disk| {
             writer.holdings = Holdings::read(disk)?;
+            writer.infer_contexts();
             writer.finish_moving(disk)
         })
         .await?;
@@ -69,6 +74,10 @@ impl Kept {
         &self.disk
     }
 
+    pub fn rules(&self) -> Rules {
+        self.rules
+    }
+
     pub fn holdings(&self) -> Arc<Holdings> {
         self.published.borrow().clone()
     }
@@ -77,9 +86,16 @@ impl Kept {
         self.published.clone()
     }
 
-    /// Adds documents, which show together. A retry or a retired one changes nothing.
+    /// Adds documents, which show together. A retry or a retired one changes nothing. Those that have no
+    /// basis get one.
     pub async fn keep(&self, documents: Vec<Document>) -> io::Result<()> {
         self.change(|writer, disk| writer.keep(disk, documents))
+            .await
+    }
+
+    /// Takes models that another copy has only as bases.
+    pub async fn keep_bases(&self, models: Vec<Document>) -> io::Result<()> {
+        self.change(|writer, disk| writer.keep_bases(disk, models))
             .await
     }
 
@@ -176,19 +192,53 @@ impl Kept {
 }
 
 impl Writer {
-    fn keep(&mut self, disk: &dyn Disk, documents: Vec<Document>) -> io::Result<()> {
-        let mut holdings = self.holdings.clone();
+    fn keep(&mut self, disk: &dyn Disk, mut documents: Vec<Document>) -> io::Result<()> {
+        self.rules.ground(&self.holdings, &mut documents);
+        let own = &self.holdings;
+        let (retired, documents): (_, Vec<_>) =
+            documents.into_iter().partition(|it| own.is_retired(&it.id));
+        let is_news = |it: &&Document| match own.get(&it.id) {
+            Some(held) => !held.context.covers(&it.context),
+            None => !it.context.bases.is_empty(),
+        };
+        let contexts = documents.iter().filter(is_news);
+        let mut facts =
+            Vec::from_iter(contexts.map(|it| Fact::Context(it.id.clone(), it.context.clone())));
+        let members = documents
+            .iter()
+            .filter(|it| !it.context.lot.is_empty() || own.unfinished.contains(&it.id));
+        let members = Vec::from_iter(members.map(|it| it.id.clone()).filter(|it| !own.knows(it)));
+        facts.extend((!members.is_empty()).then(|| Fact::Unfinished(members.clone())));
+        self.record(disk, facts)?;
+
+        let mut new = Vec::new();
         for document in documents {
-            if holdings.wants(&document.id, document.arrived) {
-                write(disk, &document)?;
-                holdings.documents.insert(document.id.clone(), document);
-            } else if let Some(held) = holdings.get(&document.id)
+            if self.holdings.wants(&document.id, document.arrived) {
+                write(disk, KEPT, &document)?;
+                new.push(document);
+            } else if let Some(held) = self.holdings.get(&document.id)
                 && !disk.exists(&layout::path(&stored_name(held)))?
             {
-                write(disk, held)?;
+                write(disk, KEPT, held)?;
             }
         }
-        self.holdings = holdings;
+        self.record(
+            disk,
+            Vec::from_iter((!members.is_empty()).then_some(Fact::Finished(members))),
+        )?;
+        new.into_iter().for_each(|it| self.holdings.hold(it));
+        self.keep_bases(disk, retired)
+    }
+
+    fn keep_bases(&mut self, disk: &dyn Disk, models: Vec<Document>) -> io::Result<()> {
+        for model in models {
+            if self.holdings.basis(&model.id).is_none()
+                && self.holdings.needed().contains(&model.id)
+            {
+                write(disk, BASES, &model)?;
+                self.holdings.bases.insert(model.id.clone(), model);
+            }
+        }
         Ok(())
     }
 
@@ -199,10 +249,35 @@ impl Writer {
 
     pub fn retire(&mut self, disk: &dyn Disk, mut ids: Vec<Id>) -> io::Result<()> {
         ids.retain(|id| !self.holdings.is_retired(id));
-        let held = ids.iter().filter_map(|id| self.holdings.get(id));
-        let names = Vec::from_iter(held.map(stored_name));
+        let held = Vec::from_iter(ids.iter().filter_map(|id| self.holdings.get(id).cloned()));
         self.record(disk, ids.into_iter().map(Fact::Retired).collect())?;
-        (names.iter()).try_for_each(|it| disk.remove(&layout::path(it)))
+        let needed = BTreeSet::from_iter(self.holdings.needed().into_iter().cloned());
+        let (models, others): (Vec<_>, _) =
+            held.into_iter().partition(|it| needed.contains(&it.id));
+        let bases = &mut self.holdings.bases;
+        bases.extend(models.iter().map(|it| (it.id.clone(), it.clone())));
+        let unneeded = Vec::from_iter(bases.extract_if(.., |it, _| !needed.contains(it)));
+        for name in models.iter().map(stored_name) {
+            if disk.exists(&layout::path(&name))? {
+                disk.rename(&layout::path(&name), &format!("{BASES}/{name}"))?;
+            }
+        }
+        (unneeded.iter())
+            .try_for_each(|it| disk.remove(&format!("{BASES}/{}", stored_name(&it.1))))?;
+        (others.iter()).try_for_each(|it| disk.remove(&layout::path(&stored_name(it))))
+    }
+
+    pub fn add_conflicts(&mut self, disk: &dyn Disk, mut all: Vec<Conflict>) -> io::Result<()> {
+        all.retain(|it| self.holdings.lacks(it));
+        self.record(disk, all.into_iter().map(Fact::Conflict).collect())
+    }
+
+    /// They are saved with the next index.
+    fn infer_contexts(&mut self) {
+        for (id, context) in self.rules.infer(&self.holdings) {
+            self.holdings.learn(Fact::Context(id, context.into()));
+            self.index = None;
+        }
     }
 
     fn set_aside(&mut self, disk: &dyn Disk, ids: Vec<Id>) -> io::Result<()> {
@@ -256,11 +331,13 @@ impl Writer {
     fn mend(&mut self, disk: &dyn Disk) -> io::Result<()> {
         let names = disk.list(KEPT)?;
         self.holdings.add_stored(disk, &names)?;
+        self.infer_contexts();
+        self.mend_bases(disk)?;
         let mut wanted = BTreeSet::new();
         for document in self.holdings.documents() {
             let name = stored_name(document);
             if disk.length(&layout::path(&name))? != Some(document.bytes.len() as u64) {
-                write(disk, document)?;
+                write(disk, KEPT, document)?;
             }
             wanted.insert(name);
         }
@@ -272,7 +349,11 @@ impl Writer {
         }
         for name in names.iter().filter(|it| !wanted.contains(*it)) {
             match layout::parse(name) {
-                Some((id, _)) if self.holdings.knows(&id) => disk.remove(&layout::path(name))?,
+                Some((id, _))
+                    if self.holdings.knows(&id) || self.holdings.unfinished.contains(&id) =>
+                {
+                    disk.remove(&layout::path(name))?
+                }
                 Some((id, _)) if disk.exists(&layout::path(name))? => {
                     tracing::warn!("the stored copy of {} is damaged", id.name);
                     disk.rename(&layout::path(name), &format!("{DAMAGED}/{name}"))?;
@@ -280,11 +361,42 @@ impl Writer {
                 _ => {}
             }
         }
-        Ok(())
+        // These never got as far as their files.
+        let own = &self.holdings;
+        let all = BTreeSet::from_iter(own.contexts.keys().chain(&own.unfinished));
+        let absent = all
+            .into_iter()
+            .filter(|it| !own.knows(it) && !own.is_accepted(it));
+        let absent = Vec::from_iter(absent.cloned());
+        let finished = (!absent.is_empty()).then(|| Fact::Finished(absent.clone()));
+        self.record(
+            disk,
+            absent
+                .into_iter()
+                .map(Fact::Forgotten)
+                .chain(finished)
+                .collect(),
+        )
+    }
+
+    fn mend_bases(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let mut wanted = BTreeSet::new();
+        for model in self.holdings.bases.values() {
+            let name = stored_name(model);
+            if disk.length(&format!("{BASES}/{name}"))? != Some(model.bytes.len() as u64) {
+                write(disk, BASES, model)?;
+            }
+            wanted.insert(name);
+        }
+        let mut others = disk
+            .list(BASES)?
+            .into_iter()
+            .filter(|it| !wanted.contains(it));
+        others.try_for_each(|it| disk.remove(&format!("{BASES}/{it}")))
     }
 }
 
-fn write(disk: &dyn Disk, document: &Document) -> io::Result<()> {
+fn write(disk: &dyn Disk, folder: &str, document: &Document) -> io::Result<()> {
     disk.remove(DRAFT)?;
     let written = (disk.write(DRAFT, 0, &document.bytes)).and_then(|()| disk.sync(DRAFT));
     if written.is_err() {
@@ -292,7 +404,7 @@ fn write(disk: &dyn Disk, document: &Document) -> io::Result<()> {
         disk.remove(DRAFT)?;
     }
     written?;
-    disk.rename(DRAFT, &layout::path(&stored_name(document)))
+    disk.rename(DRAFT, &format!("{folder}/{}", stored_name(document)))
 }
 
 /// Reads those of these plain files that exist, as revision 0. Each is as old as its file.

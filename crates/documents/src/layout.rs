@@ -2,7 +2,8 @@
 //!
 //! Each is a file with its own bytes, whose name holds its revision, arrival and digest. So each can
 //! be checked alone, and a backup that is unpacked over the folder only adds documents. The index
-//! says which are accepted or retired.
+//! says which are accepted or retired, and what each was written for. A retired model that is still
+//! needed for that lies in `kept/bases`.
 
 use std::io::{self, ErrorKind};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -18,8 +19,14 @@ pub const KEPT: &str = "kept";
 pub(crate) const INDEX: &str = "kept/index";
 pub(crate) const INDEX_FORMAT: Format = Format {
     name: "document index",
-    version: 1,
+    version: 2,
 };
+/// Release 0.6.0's had fewer kinds of facts.
+const EARLIER_INDEX_FORMAT: Format = Format {
+    version: 1,
+    ..INDEX_FORMAT
+};
+pub(crate) const BASES: &str = "kept/bases";
 /// How often a reader looks again, when a running process has retired what it was about to read.
 const READS: usize = 20;
 
@@ -49,9 +56,13 @@ pub(crate) fn parse(stored_name: &str) -> Option<(Id, SystemTime)> {
 }
 
 /// `None` if the file has gone or is damaged.
-pub(crate) fn read_document(disk: &dyn Disk, stored_name: &str) -> io::Result<Option<Document>> {
-    let Some(((id, arrived), bytes)) = parse(stored_name).zip(disk.salvage(&path(stored_name))?)
-    else {
+pub(crate) fn read_document(
+    disk: &dyn Disk,
+    folder: &str,
+    stored_name: &str,
+) -> io::Result<Option<Document>> {
+    let bytes = disk.salvage(&format!("{folder}/{stored_name}"))?;
+    let Some(((id, arrived), bytes)) = parse(stored_name).zip(bytes) else {
         return Ok(None);
     };
     Ok(Some(Document::new(id.name.clone(), bytes, arrived)).filter(|it| it.id == id))
@@ -59,7 +70,11 @@ pub(crate) fn read_document(disk: &dyn Disk, stored_name: &str) -> io::Result<Op
 
 /// Documents whose verdicts were damaged are judged again.
 pub(crate) fn read_facts(disk: &dyn Disk) -> io::Result<Vec<Fact>> {
-    let mut facts = match Log::read(disk, INDEX, INDEX_FORMAT) {
+    let facts = Log::read(disk, INDEX, INDEX_FORMAT).or_else(|error| match error.kind() {
+        ErrorKind::Unsupported => Log::read(disk, INDEX, EARLIER_INDEX_FORMAT).or(Err(error)),
+        _ => Err(error),
+    });
+    let mut facts = match facts {
         Err(error) if error.kind() == ErrorKind::InvalidData => vec![Fact::Begun],
         facts => facts?,
     };
@@ -87,12 +102,26 @@ impl Holdings {
     /// Adds the sound documents among these that it lacks.
     pub(crate) fn add_stored(&mut self, disk: &dyn Disk, names: &[String]) -> io::Result<()> {
         for name in names {
-            if parse(name).is_some_and(|(id, arrived)| self.wants(&id, arrived))
-                && let Some(document) = read_document(disk, name)?
+            let is_wanted =
+                |(id, at): (Id, _)| self.wants(&id, at) && !self.unfinished.contains(&id);
+            if parse(name).is_some_and(is_wanted)
+                && let Some(document) = read_document(disk, KEPT, name)?
             {
-                self.documents.insert(document.id.clone(), document);
+                self.hold(document);
             }
         }
+        let mut lacking = self.needed();
+        lacking.retain(|it| self.basis(it).is_none());
+        let mut found = Vec::new();
+        // A crash may have come between a model's retirement and its move.
+        for folder in [KEPT, BASES].into_iter().filter(|_| !lacking.is_empty()) {
+            for name in disk.list(folder)? {
+                if parse(&name).is_some_and(|it| lacking.contains(&it.0)) {
+                    found.extend(read_document(disk, folder, &name)?);
+                }
+            }
+        }
+        (self.bases).extend(found.into_iter().map(|it| (it.id.clone(), it)));
         Ok(())
     }
 

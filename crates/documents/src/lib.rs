@@ -8,6 +8,7 @@
 
 mod answer;
 pub mod api;
+mod context;
 mod deliver;
 mod document;
 pub mod earlier;
@@ -17,16 +18,21 @@ mod inlet;
 mod judge;
 mod kept;
 mod layout;
+mod lot;
 mod name;
+mod retired;
 
 pub use answer::Answer;
+pub use context::{Basis, Context, Kind, Rules};
 pub use deliver::deliver;
 pub use document::{Document, Id};
 pub use exchange::Inventory;
-pub use holdings::{Holdings, REMEMBERED};
+pub use holdings::{Conflict, Holdings};
 pub use inlet::{Inlet, Numbering, Role, Stray, Troubles, request};
 pub use judge::{File, Files, Reader, Snapshot, accept, judge, parse};
 pub use kept::{Closed, Kept, read_plain};
 pub use layout::KEPT;
 pub use ledger::Revision;
+pub use lot::Ready;
 pub use name::{ACK, MARKER, Name, Sent, check_size, is_alike};
+pub use retired::REMEMBERED;

@@ -10,7 +10,10 @@ use disk::RealDisk;
 use documents::{Document, Kept};
 
 async fn begun(folder: &Path) -> Arc<Kept> {
-    let kept = Kept::open(Arc::new(RealDisk::open(folder).unwrap()));
+    let kept = Kept::open(
+        Arc::new(RealDisk::open(folder).unwrap()),
+        station::inputs::RULES,
+    );
     let (kept, name) = (kept.await.unwrap(), "outages@7.csv".parse().unwrap());
     let list = Document::new(name, *b"id\n", SystemTime::now());
     kept.begin(vec![list]).await.unwrap();
@@ -84,9 +87,12 @@ async fn offline_commands_read_a_folder_that_an_area_has_run_on() {
         "validate fleet/areas/a001",
     );
     let (plain, devices) = (run(validate), fs::read(folder.join("devices.csv")).unwrap());
-    let kept = Kept::open(Arc::new(RealDisk::open(&folder).unwrap()))
-        .await
-        .unwrap();
+    let kept = Kept::open(
+        Arc::new(RealDisk::open(&folder).unwrap()),
+        station::inputs::RULES,
+    )
+    .await
+    .unwrap();
     let first = documents::read_plain(
         kept.disk(),
         kept.disk().list("").unwrap(),

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use disk::{Disk, offload};
 use summary::Digest;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::folder::Folder;
 use super::{Errand, Inlet, request};
-use crate::{ACK, Answer, Holdings, Id, MARKER, Name};
+use crate::{ACK, Answer, Holdings, Id, MARKER, Name, REMEMBERED};
 
 /// How long a sender has to read its answer, unless that is among the newest.
 const ACK_LIFE: Duration = Duration::from_secs(600);
@@ -25,6 +26,37 @@ pub(super) struct Acks {
     seen: BTreeMap<String, Instant>,
     /// Entries whose answer an errand may replace.
     followed: BTreeSet<String>,
+}
+
+/// Bounds the work that a backlog has under way, so that nothing else waits behind all of it.
+#[derive(Default)]
+pub(super) struct Lanes {
+    /// For readings, and for other documents.
+    first: [Lane; 2],
+    /// For answers that may have changed.
+    later: Lane,
+    unanswered: std::sync::Mutex<BTreeSet<Id>>,
+}
+
+struct Lane {
+    /// Most of these only wait for the other copy or the registry.
+    asking: Semaphore,
+    writing: Semaphore,
+}
+
+impl Default for Lane {
+    fn default() -> Self {
+        Self {
+            asking: Semaphore::new(128),
+            writing: Semaphore::new(1),
+        }
+    }
+}
+
+impl Lanes {
+    pub fn unanswered(&self) -> std::sync::MutexGuard<'_, BTreeSet<Id>> {
+        self.unanswered.lock().expect("no holder panics")
+    }
 }
 
 /// It appears whole.
@@ -50,19 +82,36 @@ pub(super) fn clear(disk: &dyn Disk, entry: &str, id: &Id) -> io::Result<()> {
 }
 
 impl Inlet {
+    /// Documents that must not be retired yet, since they could be forgotten before they are answered.
+    pub fn backlog(&self) -> BTreeSet<Id> {
+        let unanswered = self.lanes.unanswered();
+        match unanswered.len() > REMEMBERED / 4 {
+            true => unanswered.clone(),
+            false => BTreeSet::new(),
+        }
+    }
+
     /// Writes the first answer, and replaces it if it changes.
     pub(super) async fn acknowledge(&self, entry: String, id: Id) {
+        let lane = &self.lanes.first[usize::from(self.kept.rules().is_reading(&id.name.file))];
+        let asking = lane.asking.acquire().await;
         let mut answer = self.role.answer(&id).await;
+        self.lanes.unanswered().remove(&id);
+        drop(asking);
+        let mut writing = lane.writing.acquire().await;
         while self.write_ack(&entry, &id, &answer, true).await.is_err() {
+            drop(writing);
             sleep(ASK_AGAIN).await;
+            writing = lane.writing.acquire().await;
         }
         let mut folder = self.folder.lock().await;
         folder.answering.remove(&entry);
         if !is_open(&answer) || !folder.acks.followed.insert(entry.clone()) {
             return;
         }
-        drop(folder);
-        while is_open(&answer) {
+        drop((folder, writing));
+        // One that has been forgotten keeps its last answer.
+        while is_open(&answer) && self.kept.holdings().knows(&id) {
             // A refused document is accepted later if it only lacked another.
             let is_settled = |it: &Arc<Holdings>| it.is_accepted(&id) || it.get(&id).is_none();
             if matches!(answer, Answer::Invalid(_))
@@ -72,11 +121,17 @@ impl Inlet {
                 break;
             }
             sleep(ASK_AGAIN).await;
+            let asking = self.lanes.later.asking.acquire().await;
             let next = self.role.answer(&id).await;
-            if next != answer && self.write_ack(&entry, &id, &next, false).await.is_ok() {
-                answer = next;
+            drop(asking);
+            if next != answer {
+                let _writing = self.lanes.later.writing.acquire().await;
+                if self.write_ack(&entry, &id, &next, false).await.is_ok() {
+                    answer = next;
+                }
             }
         }
+        let _writing = self.lanes.later.writing.acquire().await;
         self.folder.lock().await.acks.followed.remove(&entry);
     }
 
@@ -88,6 +143,9 @@ impl Inlet {
         clears: bool,
     ) -> io::Result<()> {
         self.note_answer(&id.name, answer);
+        if matches!(answer, Answer::Conflict(_)) {
+            self.save_conflicts().await?;
+        }
         let (entry, id) = (entry.to_owned(), id.clone());
         // It is kept, so its sender has nothing to send again.
         let answer = match answer.clone() {
@@ -144,8 +202,11 @@ impl Inlet {
             let read = |(entry, name): (String, Option<Name>)| {
                 let ack = disk.read(&format!("{entry}{ACK}")).ok().flatten();
                 let is_held = name.as_ref().is_some_and(|it| {
-                    held.documents()
-                        .any(|own| own.id.name == *it && !held.is_accepted(&own.id))
+                    let mut ids = held.digests(it).into_iter().map(|digest| Id {
+                        name: it.clone(),
+                        digest,
+                    });
+                    ids.any(|id| held.get(&id).is_some() && !held.is_accepted(&id))
                 });
                 let is_pending = ack
                     .is_some_and(|it| it.starts_with(b"202") || is_held && it.starts_with(b"422 "));

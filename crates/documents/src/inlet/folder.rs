@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::acks::{self, Acks};
 use super::strays::Strays;
 use super::{Errand, Inlet, request};
-use crate::{ACK, Answer, Document, MARKER, Name, Sent, check_size};
+use crate::{ACK, Answer, Document, Holdings, MARKER, Name, Ready, Sent, check_size};
 
 /// How often the store is compared with its disk.
 const MEND_EVERY: Duration = Duration::from_secs(2);
@@ -21,6 +21,9 @@ const MEND_EVERY: Duration = Duration::from_secs(2);
 const MARKER_PATIENCE: Duration = Duration::from_secs(10);
 /// The most that one look reads before it keeps them.
 const BATCH_BYTES: usize = 256 << 20;
+/// Readings are kept so many at a time. A look that has spent this long on them leaves the rest to the next.
+const BATCH_READINGS: usize = 32;
+const READINGS_TIME: Duration = Duration::from_millis(500);
 
 /// What is remembered from one look to the next. None of it is needed after a restart.
 #[derive(Default)]
@@ -43,7 +46,7 @@ pub(super) struct Folder {
 
 /// What was found under the name of a marker.
 enum Marked {
-    Ready(Document),
+    Ready(Ready),
     Unfit(String),
     /// That may pass, so its marker stays.
     Unreadable(String),
@@ -73,13 +76,13 @@ fn list(disk: &dyn Disk, nested: &BTreeSet<String>) -> io::Result<Vec<String>> {
 }
 
 impl Inlet {
-    pub(super) async fn take_folder(&self, folder: &mut Folder) -> io::Result<()> {
+    /// Returns whether it has left some readings.
+    pub(super) async fn take_folder(&self, folder: &mut Folder) -> io::Result<bool> {
         let (is_first, began) = (folder.mended.is_none(), self.role.now());
         let is_due = folder.mended.is_none_or(|it| it.elapsed() >= MEND_EVERY);
         let holdings = self.kept.holdings();
-        let files = holdings.documents().map(|it| &it.id.name.file);
-        let nested = files.filter(|it| it.contains('/') && self.role.reads(it));
-        let nested = BTreeSet::from_iter(nested.cloned());
+        let nested = (holdings.files()).filter(|it| it.contains('/') && self.role.reads(it));
+        let nested = BTreeSet::from_iter(nested.map(String::from));
         let is_flat = nested.is_empty();
         folder.quiet = None;
         let entries = offload(self.kept.disk(), move |disk| {
@@ -93,7 +96,7 @@ impl Inlet {
             false => Ok(()),
         };
         let taken = self.take_marked(folder, &entries).await;
-        if taken.is_ok() {
+        if matches!(taken, Ok(false)) {
             folder.looked = Some(began);
         }
         for entry in entries.iter().filter(|it| request::is_request(it)) {
@@ -113,18 +116,50 @@ impl Inlet {
         taken
     }
 
-    async fn take_marked(&self, folder: &mut Folder, entries: &[String]) -> io::Result<()> {
+    async fn take_marked(&self, folder: &mut Folder, entries: &[String]) -> io::Result<bool> {
         let marked = entries.iter().filter_map(|it| it.strip_suffix(MARKER));
         let marked = marked.filter(|it| !it.starts_with('.') && !folder.answering.contains(*it));
-        let marked = Vec::from_iter(marked.map(String::from));
-        folder.lone_markers.retain(|it, _| marked.contains(it));
+        let marked = BTreeSet::from_iter(marked);
+        folder.lone_markers.retain(|it, _| marked.contains(&**it));
         folder.unreadable.clear();
-        let (mut ready, mut bytes) = (Vec::new(), 0);
+        let (rules, before) = (self.kept.rules(), self.kept.holdings());
+        let (mut readings, mut others) = (Vec::new(), Vec::new());
         for entry in marked {
+            match entry.parse::<Name>() {
+                Ok(name) if rules.is_reading(&name.file) => readings.push((name.revision, entry)),
+                _ => others.push(entry),
+            }
+        }
+        // In falling order, each would replace the ones after it before they came.
+        readings.sort();
+        let readings = Vec::from_iter(readings.into_iter().map(|it| it.1));
+        let mut taken = self.take_some(folder, entries, &others, &before).await;
+        let (since, mut has_kept) = (Instant::now(), false);
+        for some in readings.chunks(BATCH_READINGS) {
+            if has_kept && since.elapsed() > READINGS_TIME {
+                return taken.map(|()| true);
+            }
+            let answering = folder.answering.len();
+            taken = taken.and(Ok(self.take_some(folder, entries, some, &before).await?));
+            has_kept |= folder.answering.len() > answering;
+        }
+        taken.map(|()| false)
+    }
+
+    /// `before` is what was kept before this look.
+    async fn take_some(
+        &self,
+        folder: &mut Folder,
+        entries: &[String],
+        marked: &[&str],
+        before: &Holdings,
+    ) -> io::Result<()> {
+        let (mut ready, mut bytes) = (Vec::new(), 0);
+        for entry in marked.iter().map(|it| it.to_string()) {
             match self.examine(folder, &entry).await? {
-                Marked::Ready(document) => {
-                    bytes += document.bytes.len();
-                    ready.push((entry, document));
+                Marked::Ready(found) => {
+                    bytes += found.document.bytes.len();
+                    ready.push(found);
                 }
                 Marked::Unfit(cause) => self.turn_away(folder, entry, cause).await?,
                 Marked::Unreadable(cause) => self.put_off(folder, entries, entry, cause).await?,
@@ -139,11 +174,25 @@ impl Inlet {
                 }
             }
             if bytes >= BATCH_BYTES {
+                let alone;
+                (alone, ready) = ready.into_iter().partition(Ready::is_alone);
                 bytes = 0;
-                self.keep_ready(folder, std::mem::take(&mut ready)).await?;
+                self.keep_ready(folder, self.kept.rules().gather(before, alone).0)
+                    .await?;
             }
         }
-        self.keep_ready(folder, ready).await
+        let (whole, waiting) = self.kept.rules().gather(before, ready);
+        self.keep_ready(folder, whole).await?;
+        for (entry, lacking) in waiting {
+            let since = folder.lone_markers.entry(entry.clone());
+            if since.or_insert((Instant::now(), None)).0.elapsed() >= MARKER_PATIENCE {
+                let cause = format!(
+                    "{entry}: it was delivered together with {lacking}, which is not ready. Deliver them again, or remove them"
+                );
+                self.put_off(folder, entries, entry, cause).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn examine(&self, folder: &Folder, entry: &str) -> io::Result<Marked> {
@@ -226,37 +275,51 @@ impl Inlet {
         .await
     }
 
-    async fn keep_ready(
-        &self,
-        folder: &mut Folder,
-        ready: Vec<(String, Document)>,
-    ) -> io::Result<()> {
+    async fn keep_ready(&self, folder: &mut Folder, mut ready: Vec<Ready>) -> io::Result<()> {
         if ready.is_empty() {
             return Ok(());
         }
-        let _turn = self.turn.lock().await;
-        let holdings = self.kept.settled().await;
-        let mut taken = Vec::new();
-        for (entry, document) in ready {
-            match holdings.check_name(&document.id) {
-                Ok(()) => taken.push((entry, document)),
-                Err(answer) => {
-                    self.note_answer(&document.id.name, &answer);
-                    let close = move |disk: &dyn Disk| {
-                        acks::write(disk, &entry, &answer)?;
-                        acks::clear(disk, &entry, &document.id)
-                    };
-                    offload(self.kept.disk(), close).await?;
-                }
-            }
+        let turn = self.turn.lock().await;
+        let holdings = self.received().await;
+        let mut refused = Vec::new();
+        while let Some((one, answer)) = (ready.iter())
+            .find_map(|it| Some((it.clone(), holdings.check_name(&it.document.id).err()?)))
+        {
+            self.note_answer(&one.document.id.name, &answer);
+            refused.extend(
+                (ready.extract_if(.., |it| one.is_with(it))).map(|it| (it, answer.clone())),
+            );
         }
-        (self
-            .kept
-            .keep(taken.iter().map(|it| it.1.clone()).collect()))
-        .await?;
-        for (entry, Document { id, .. }) in taken {
+        let documents = Vec::from_iter(ready.iter().map(|it| it.document.clone()));
+        self.keep_in_turn(documents, turn).await?;
+        for Ready {
+            entry, document, ..
+        } in ready
+        {
+            if holdings.is_retired(&document.id) {
+                self.role
+                    .reread(&document)
+                    .await
+                    .map_err(io::Error::other)?;
+            }
             folder.answering.insert(entry.clone());
+            let id = document.id;
+            self.lanes.unanswered().insert(id.clone());
             self.start(Errand::Acknowledge { entry, id });
+        }
+        for (
+            Ready {
+                entry, document, ..
+            },
+            answer,
+        ) in refused
+        {
+            self.save_conflicts().await?;
+            let close = move |disk: &dyn Disk| {
+                acks::write(disk, &entry, &answer)?;
+                acks::clear(disk, &entry, &document.id)
+            };
+            offload(self.kept.disk(), close).await?;
         }
         Ok(())
     }
@@ -280,9 +343,12 @@ fn read(
         }
         let arrived = marked.map_or(now, |it| it.max(looked.unwrap_or(it)).min(now));
         let document = disk.read(entry)?.map(|it| Document::new(name, it, arrived));
+        let ready = document
+            .map(|it| Ready::read(disk, entry, it))
+            .transpose()?;
         // The answer to an earlier try must not pass for this one's.
         _ = disk.remove(&format!("{entry}{ACK}"));
-        io::Result::Ok(document.map_or(Marked::Missing(marked), Marked::Ready))
+        io::Result::Ok(ready.map_or(Marked::Missing(marked), Marked::Ready))
     };
     read().unwrap_or_else(|error| Marked::Unreadable(format!("{entry}: it can't be read: {error}")))
 }

@@ -1,10 +1,12 @@
 //! The ways in. Each ends in the same store, and gets the same answers.
 
 mod acks;
+mod conflicts;
 mod folder;
 pub mod request;
 mod sending;
 mod strays;
+mod unsaved;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -18,7 +20,7 @@ use ledger::Revision;
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::sleep;
 
-use crate::{Answer, Document, Holdings, Id, Kept, Name, Sent};
+use crate::{Answer, Conflict, Document, Holdings, Id, Kept, Sent};
 pub use strays::Stray;
 
 const POLL: Duration = Duration::from_millis(100);
@@ -47,6 +49,16 @@ pub trait Role: Send + Sync + 'static {
 
     /// What a plain name is numbered by, or why this copy can't number it.
     fn numbering(&self, file: &str) -> Result<Numbering, Answer>;
+
+    /// The revision of a file that is in force, if that may not be among this copy's documents.
+    fn standing(&self, _file: &str) -> Revision {
+        Revision::FIRST
+    }
+
+    /// Is given the retry of a retired document before that is answered, in case its effect has been lost.
+    fn reread<'a>(&'a self, _document: &'a Document) -> BoxFuture<'a, Result<(), String>> {
+        Box::pin(async { Ok(()) })
+    }
 
     /// Judges new documents that were sent together, before they are kept. An error keeps none.
     /// Calls don't overlap.
@@ -91,8 +103,12 @@ impl Numbering {
 pub struct Troubles {
     /// Files that were meant as inputs and can't be taken. They count as invalid ones.
     pub strays: Vec<Stray>,
-    /// By file, its last 409, until one of its documents is accepted.
+    /// By file, its last 409, until a higher revision is accepted.
     pub alarms: BTreeMap<String, String>,
+    /// Documents that were sent and found valid, and that a slow or full disk has yet to take.
+    pub unsaved: Vec<Document>,
+    /// Why the last try to save those failed.
+    pub unsaved_cause: Option<String>,
     /// Why documents in the folder may be going unread.
     pub fault: Option<String>,
 }
@@ -108,11 +124,16 @@ enum Errand {
 pub struct Inlet {
     kept: Arc<Kept>,
     role: Arc<dyn Role>,
-    /// Held from the check of a document's name until it is kept.
+    /// Held from the check of a document's name until it is kept, or the disk proves slow.
     turn: Mutex<()>,
     folder: Mutex<folder::Folder>,
     errands: mpsc::UnboundedSender<Errand>,
     waiting_errands: Mutex<mpsc::UnboundedReceiver<Errand>>,
+    lanes: acks::Lanes,
+    /// Those that were sent, from their vetting until they are kept.
+    unsaved: watch::Sender<Vec<Document>>,
+    /// By file, those that have yet to be saved.
+    conflicts: watch::Sender<BTreeMap<String, Conflict>>,
     troubles: watch::Sender<Troubles>,
     is_quiet: watch::Sender<bool>,
 }
@@ -120,16 +141,21 @@ pub struct Inlet {
 impl Inlet {
     pub fn new(kept: Arc<Kept>, role: Arc<dyn Role>) -> Arc<Self> {
         let (errands, waiting_errands) = mpsc::unbounded_channel();
-        Arc::new(Self {
+        let inlet = Self {
             kept,
             role,
             turn: Mutex::default(),
             folder: Mutex::default(),
             errands,
             waiting_errands: waiting_errands.into(),
+            lanes: acks::Lanes::default(),
+            unsaved: watch::Sender::default(),
+            conflicts: watch::Sender::default(),
             troubles: watch::Sender::default(),
             is_quiet: watch::Sender::default(),
-        })
+        };
+        inlet.show_conflicts();
+        inlet.into()
     }
 
     pub fn kept(&self) -> &Arc<Kept> {
@@ -143,11 +169,6 @@ impl Inlet {
     /// Whether nothing in the folder awaits anything, as of one poll ago.
     pub fn quiet(&self) -> watch::Receiver<bool> {
         self.is_quiet.subscribe()
-    }
-
-    /// Ends a file's alarm, since one of its documents has been accepted elsewhere.
-    pub fn end_alarm(&self, file: &str) {
-        (self.troubles).send_if_modified(|it| it.alarms.remove(file).is_some());
     }
 
     /// Polls the folder, and answers what comes there.
@@ -181,6 +202,9 @@ impl Inlet {
         tokio::select! {
             biased;
             never = poll => never,
+            never = self.keep_showing_unsaved() => never,
+            never = self.keep_saving_unsaved() => never,
+            never = self.keep_conflicts() => never,
             never = serve => never,
         }
     }
@@ -202,6 +226,11 @@ impl Inlet {
 
     /// Returns once every document that was ready in the folder is kept, or has failed to be.
     pub async fn look(&self) {
+        while self.look_once().await {}
+    }
+
+    /// Returns whether it has left some readings, so as to look for more urgent documents first.
+    async fn look_once(&self) -> bool {
         let look = async { self.take_folder(&mut *self.folder.lock().await).await };
         let hang = async {
             wait_awake(LOOK_PATIENCE).await;
@@ -213,11 +242,9 @@ impl Inlet {
             result = look => result,
             never = hang => never,
         };
-        self.set_fault(
-            result
-                .err()
-                .map(|it| format!("the input folder can't be used: {it}")),
-        );
+        let failure = result.as_ref().err();
+        self.set_fault(failure.map(|it| format!("the input folder can't be used: {it}")));
+        result.unwrap_or(false)
     }
 
     async fn do_errand(&self, errand: Errand) {
@@ -235,16 +262,6 @@ impl Inlet {
     fn parse_name(&self, text: &str) -> Result<Sent, String> {
         let name = Sent::parse(text, |it| self.role.reads(it))?;
         self.role.check_file(name.file()).map(|()| name)
-    }
-
-    fn note_answer(&self, Name { file, .. }: &Name, answer: &Answer) {
-        self.troubles.send_if_modified(|troubles| match answer {
-            Answer::Accepted => troubles.alarms.remove(file).is_some(),
-            Answer::Conflict(cause) => {
-                troubles.alarms.insert(file.clone(), cause.clone()).as_ref() != Some(cause)
-            }
-            _ => false,
-        });
     }
 
     fn set_fault(&self, fault: Option<String>) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Inlet, wait_awake};
 use crate::{Answer, Document, Name, Sent, check_size};
@@ -14,6 +14,9 @@ use crate::{Answer, Document, Name, Sent, check_size};
 const WRITE_PATIENCE: Duration = Duration::from_secs(30);
 /// How long the server gets to see that a connection was closed behind its request.
 const HANGING_UP: Duration = Duration::from_millis(10);
+
+/// How long a 409 waits for its alarm to be saved.
+const SAVING_CONFLICT: Duration = Duration::from_secs(1);
 
 type Parsed = (Sent, Arc<[u8]>);
 
@@ -55,10 +58,14 @@ impl Inlet {
             self.note_answer(&id.name, &answer);
             (id.name.to_string(), answer)
         };
-        match admitted {
+        let answers: Vec<_> = match admitted {
             Ok(documents) => join_all(documents.into_iter().map(answer)).await,
             Err(answer) => files.into_iter().map(|it| (it.0, answer.clone())).collect(),
+        };
+        if answers.iter().any(|it| matches!(it.1, Answer::Conflict(_))) {
+            _ = timeout(SAVING_CONFLICT, self.save_conflicts()).await;
         }
+        answers
     }
 
     async fn admit(&self, files: &[(String, Arc<[u8]>)]) -> Result<Vec<Document>, Answer> {
@@ -68,13 +75,13 @@ impl Inlet {
             files: &files,
         };
         self.role.catch_up().await;
-        let _turn = self.turn.lock().await;
+        let turn = self.turn.lock().await;
         if files.iter().any(|it| matches!(it.0, Sent::Plain(_))) {
             // A sender that gave up may since have sent a newer file, which this would be numbered
             // above. The server drops this call once it sees that.
             sleep(HANGING_UP).await;
         }
-        let holdings = self.kept.settled().await;
+        let (holdings, now) = (self.received().await, self.role.now());
         abandoned.files = &[];
         let mut documents = Vec::new();
         for (name, bytes) in &files {
@@ -84,17 +91,28 @@ impl Inlet {
                     Name::new(file, self.role.numbering(file)?.next(&holdings, file))
                 }
             };
-            let document = Document::new(name, bytes.clone(), self.role.now());
+            let document = Document::new(name, bytes.clone(), now);
             (holdings.check_name(&document.id))
                 .inspect_err(|it| self.note_answer(&document.id.name, it))?;
             documents.push(document);
         }
+        self.kept.rules().bind(&mut documents);
+        self.kept.rules().ground(&holdings, &mut documents);
         let new = documents.iter().filter(|it| !holdings.knows(&it.id));
         let new = Vec::from_iter(new.cloned());
         if let Some(first) = new.first() {
-            (self.role.vet(&new).await).inspect_err(|it| self.note_answer(&first.id.name, it))?;
+            self.role.vet(&new).await.inspect_err(|answer| {
+                let is_named = |it: &&Document| answer.text().starts_with(&it.id.name.to_string());
+                self.note_answer(&new.iter().find(is_named).unwrap_or(first).id.name, answer);
+            })?;
         }
-        self.kept.keep(documents.clone()).await.map_err(unsaved)?;
+        self.expect(&new);
+        let kept = self.keep_in_turn(documents.clone(), turn).await;
+        self.expect(&[]);
+        kept.map_err(unsaved)?;
+        for retry in documents.iter().filter(|it| holdings.is_retired(&it.id)) {
+            self.role.reread(retry).await.map_err(unsaved)?;
+        }
         Ok(documents)
     }
 

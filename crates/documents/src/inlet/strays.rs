@@ -3,7 +3,7 @@
 //! Passing over one in silence could leave an outage unknown, so each counts as an invalid file for
 //! as long as it lies there.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, SystemTime};
 
@@ -86,13 +86,9 @@ impl Inlet {
         }
         // A listing has no links, and nothing in other folders.
         let Strays { seen, causes } = &mut folder.strays;
-        let files = BTreeSet::from_iter(holdings.documents().map(|it| &it.id.name.file));
-        for file in files
-            .into_iter()
-            .filter(|it| is_thorough || seen.contains_key(*it))
-        {
+        for file in (holdings.files()).filter(|it| is_thorough || seen.contains_key(*it)) {
             if holdings.has_begun() && self.role.reads(file) && !is_marked(file) {
-                meant.insert(file.clone(), file.clone());
+                meant.insert(file.into(), file.into());
             }
         }
         causes.retain(|entry, _| entries.binary_search(entry).is_ok());

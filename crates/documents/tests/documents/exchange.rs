@@ -3,21 +3,24 @@ use std::sync::Arc;
 use disk::SimulatedDisk;
 use flexgate_documents::{Kept, REMEMBERED};
 
-use crate::rig::{document, held};
+use crate::rig::{RULES, document, held};
 
-async fn pair() -> [Arc<Kept>; 2] {
-    let open = |seed| Kept::open(Arc::new(SimulatedDisk::new(seed)));
+pub async fn pair() -> [Arc<Kept>; 2] {
+    let open = |seed| Kept::open(Arc::new(SimulatedDisk::new(seed)), RULES);
     [open(1).await.unwrap(), open(2).await.unwrap()]
 }
 
 /// Gives the number of documents that were new to the receiver.
-async fn tell(from: &Kept, to: &Kept, loses_documents: bool) -> usize {
+pub async fn tell(from: &Kept, to: &Kept, loses_documents: bool) -> usize {
     let (own, theirs) = (from.holdings(), to.holdings().inventory());
     let mut lacking = own.lacking_in(&theirs);
     lacking.retain(|it| !loses_documents && !to.holdings().knows(&it.id));
     let count = lacking.len();
     to.keep(lacking).await.unwrap();
-    (to.follow(&own.inventory(), own.spent_in(&theirs)).await).unwrap();
+    let spent = [own.unknown_in(&theirs, |_| true), own.spent_in(&theirs)];
+    (to.follow(&own.inventory(), spent.concat()).await).unwrap();
+    let wanted = to.holdings().bases_wanted_from(&own.inventory());
+    to.keep_bases(own.batch(&wanted, 1 << 20)).await.unwrap();
     count
 }
 

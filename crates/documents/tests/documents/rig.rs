@@ -5,9 +5,18 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use disk::{Disk, SimulatedDisk};
-use flexgate_documents::{Answer, Document, Id, Inlet, Kept, Numbering, Role};
+use flexgate_documents::{Answer, Document, Id, Inlet, Kept, Kind, Numbering, Role, Rules};
 use futures::future::BoxFuture;
 use tokio::task::JoinHandle;
+
+pub const RULES: Rules = Rules {
+    kind: |file| match file {
+        "meter.csv" => Kind::Reading,
+        "profiles.csv" => Kind::Forecast,
+        _ => Kind::Whole,
+    },
+    rests_on: |file, other| file.ends_with(".csv") && other.ends_with(".m"),
+};
 
 pub fn at(second: u64) -> SystemTime {
     UNIX_EPOCH + Duration::from_secs(second)
@@ -91,7 +100,7 @@ impl Rig {
     }
 
     pub async fn on(disk: Arc<dyn Disk>) -> Self {
-        let kept = Kept::open(disk.clone()).await.unwrap();
+        let kept = Kept::open(disk.clone(), RULES).await.unwrap();
         let role = Arc::new(Lenient {
             kept: kept.clone(),
             is_cut_off: false.into(),

@@ -9,7 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::rig::{Rig, held, wait};
 
-fn files(files: &[(&str, &str)]) -> Vec<(String, Arc<[u8]>)> {
+pub fn files(files: &[(&str, &str)]) -> Vec<(String, Arc<[u8]>)> {
     Vec::from_iter(files.iter().map(|it| (it.0.into(), it.1.as_bytes().into())))
 }
 

@@ -3,11 +3,11 @@ use std::sync::Arc;
 use disk::{Disk, SimulatedDisk};
 use flexgate_documents::{Document, Holdings, Kept, REMEMBERED, Revision, read_plain};
 
-use crate::rig::{at, document, held, write};
+use crate::rig::{RULES, at, document, held, write};
 
-async fn reopen(disk: &SimulatedDisk) -> (Arc<SimulatedDisk>, Arc<Kept>) {
+pub async fn reopen(disk: &SimulatedDisk) -> (Arc<SimulatedDisk>, Arc<Kept>) {
     let disk = Arc::new(disk.after_power_cut());
-    (disk.clone(), Kept::open(disk).await.unwrap())
+    (disk.clone(), Kept::open(disk, RULES).await.unwrap())
 }
 
 #[tokio::test(start_paused = true)]

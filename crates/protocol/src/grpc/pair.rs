@@ -36,7 +36,7 @@ pub use super::tls::provider;
 use super::tls::{Keys, Reloading};
 use crate::{Caller, Credentials, Error, Transport, pki};
 
-const PROTOCOL: &[u8] = b"flexgate-pair-4";
+const PROTOCOL: &[u8] = b"flexgate-pair-5";
 /// A connection under this name carries at most an identity file, for a copy that couldn't renew.
 const KEYS_PROTOCOL: &[u8] = b"flexgate-keys-1";
 const LOOK_AT_KEYS_EVERY: Duration = Duration::from_secs(10);

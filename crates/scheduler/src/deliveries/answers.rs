@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use documents::{Answer, Document, Id, Numbering, Role, Snapshot};
+use documents::{Answer, Document, Id, Numbering, Revision, Role, Snapshot};
 use futures::future::BoxFuture;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -54,6 +54,10 @@ impl Role for Answers {
                 .copied()
                 .unwrap_or_default(),
         })
+    }
+
+    fn standing(&self, file: &str) -> Revision {
+        (self.0.shared().version.files.get(file)).map_or(Revision::FIRST, |it| it.revision)
     }
 
     fn vet<'a>(&'a self, documents: &'a [Document]) -> BoxFuture<'a, Result<(), Answer>> {

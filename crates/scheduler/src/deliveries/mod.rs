@@ -25,14 +25,14 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use disk::RealDisk;
-use documents::{Inlet, Kept};
+use documents::{Inlet, Kept, Kind, Rules};
 use protocol::Client;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::alarms::{Alarm, Alarms};
 use crate::gate::RETRY_PAUSE;
-use crate::inputs::InputReader;
+use crate::inputs::{CASE, InputReader, PROFILES};
 use crate::time::Time;
 use desk::Desk;
 pub use desk::{Shared, undated};
@@ -49,6 +49,14 @@ const MOST_LOOKED_BACK: usize = 64;
 const HISTORY_PATIENCE: Duration = Duration::from_secs(5);
 /// How often it tries again while it waits for that history, or for its first files.
 const TRY_AGAIN: Duration = Duration::from_secs(2);
+
+const RULES: Rules = Rules {
+    kind: |file| match file {
+        PROFILES => Kind::Forecast,
+        _ => Kind::Whole,
+    },
+    rests_on: |file, other| other == CASE && file != CASE,
+};
 
 pub struct Deliveries {
     pub inlet: Arc<Inlet>,
@@ -69,7 +77,7 @@ impl Deliveries {
         time: Time,
     ) -> anyhow::Result<Self> {
         let unusable = || format!("can't use {}", folder.display());
-        let kept = Kept::open(Arc::new(RealDisk::open(folder)?)).await;
+        let kept = Kept::open(Arc::new(RealDisk::open(folder)?), RULES).await;
         let (kept, mut first) = (kept.with_context(unusable)?, First::default());
         match kept.holdings().has_begun() {
             true => first.done = Some(Vec::new()),
@@ -104,7 +112,7 @@ impl Deliveries {
             _ if !round.taken.is_empty() || self.shared().inputs().is_ok() => Ok(()),
             (Some(error), _) => Err(error),
             (_, Some((_, cause))) => Err(anyhow!(cause)),
-            (None, None) => Err(anyhow!("{}: it is missing", crate::inputs::CASE)),
+            (None, None) => Err(anyhow!("{}: it is missing", CASE)),
         }
     }
 
@@ -233,7 +241,12 @@ impl Deliveries {
             causes.insert(file.clone(), cause);
         }
         causes.extend(troubles.strays.into_iter().map(|it| (it.file, it.cause)));
-        causes.extend(troubles.fault.map(|it| ("folder".into(), it)));
+        causes.extend(
+            troubles
+                .fault
+                .or(troubles.unsaved_cause)
+                .map(|it| ("folder".into(), it)),
+        );
         let alarms = causes.into_iter();
         alarms
             .map(|(name, cause)| Alarm::fault(name, cause))

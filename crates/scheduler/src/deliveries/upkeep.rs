@@ -76,15 +76,14 @@ impl Deliveries {
     }
 
     pub(super) async fn keep_tidy(&self, alarms: &Alarms) -> Infallible {
-        let (mut judged, mut versions) = (self.desk.judged.subscribe(), BTreeMap::new());
+        let mut judged = self.desk.judged.subscribe();
         loop {
             for (name, file) in &self.shared().version.files {
-                if versions
-                    .insert(name.clone(), file.version)
-                    .is_some_and(|it| it != file.version)
-                {
-                    self.inlet.end_alarm(name);
-                }
+                // A disk that fails here fails below too.
+                _ = self
+                    .inlet
+                    .note_accepted(Name::new(name, file.revision))
+                    .await;
             }
             match self.tidy().await {
                 Ok(()) => alarms.clear("state"),

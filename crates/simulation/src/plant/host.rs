@@ -161,7 +161,7 @@ impl Host {
                 }),
             other: (self.config.standby.as_ref()).map(|it| self.remote(&it.peer)),
         };
-        let opened = Kept::open(self.folder()).await;
+        let opened = Kept::open(self.folder(), station::inputs::RULES).await;
         let kept = opened.map_err(|it| Error::Unknown(it.to_string()))?;
         let (station, jobs) = StationRunner::new(area, &self.config, around, kept);
         self.machine().station = Arc::downgrade(&station);

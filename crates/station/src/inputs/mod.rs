@@ -23,7 +23,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use agent::MeterRows;
-use documents::{Files, Id, Revision};
+use documents::{Files, Id, Kind, Revision, Rules};
 use grid::table::{Cell, Row, Table, Writer};
 use grid::{AreaFiles, Result};
 use jiff::Timestamp;
@@ -60,6 +60,25 @@ pub const FIXED_NAMES: [&str; 8] = [
     CHARGE,
     TIE_SWITCHES,
 ];
+
+/// Any other name may be a network's.
+pub const RULES: Rules = Rules {
+    kind: |file| match file {
+        METER | CHARGE => Kind::Reading,
+        FORECAST => Kind::Forecast,
+        _ => Kind::Whole,
+    },
+    rests_on: |file, other| {
+        let is_network = !FIXED_NAMES.contains(&other);
+        match file {
+            FORECAST => is_network || other == AreaFiles::DEVICES,
+            OUTAGES => is_network || [AreaFiles::SETTINGS, AreaFiles::DEVICES].contains(&other),
+            SWITCHING | AreaFiles::DEVICES => is_network || other == AreaFiles::SETTINGS,
+            AreaFiles::SETTINGS => is_network,
+            _ => false,
+        }
+    },
+};
 
 /// Whether the registry notes its revision. Readings carry their own times, and it has the switches.
 pub fn is_noted(file: &str) -> bool {

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use documents::{Document, MARKER, Sent, check_size};
+use documents::{Document, MARKER, Ready, Sent, check_size};
 use tokio::time::{sleep, timeout};
 
 use crate::runner::{StationRunner, lock};
@@ -20,14 +20,16 @@ const HUNG_AFTER: usize = 25;
 #[derive(Default)]
 pub struct Early {
     /// By entry, each that had a marker at the last look, and its document once it has had that at two.
-    ready: BTreeMap<String, Option<Document>>,
+    ready: BTreeMap<String, Option<Ready>>,
+    /// Those of them whose lots are whole.
+    documents: Vec<Document>,
     /// Why news may be lying in the folder unread.
     pub fault: Option<String>,
 }
 
 impl Early {
     pub fn documents(&self) -> impl Iterator<Item = &Document> {
-        self.ready.values().flatten()
+        self.documents.iter()
     }
 
     fn is_empty(&self) -> bool {
@@ -97,16 +99,13 @@ impl StationRunner {
                 ["", MARKER].map(|it| folder.modified(&format!("{entry}{it}")).ok());
             (written <= marked).then_some(())?;
             check_size(&name.file, folder.length(entry).ok()??).ok()?;
-            Some(Document::new(
-                name,
-                folder.read(entry).ok()??,
-                self.now().files,
-            ))
+            let document = Document::new(name, folder.read(entry).ok()??, self.now().files);
+            Ready::read(&**folder, entry, document).ok()
         };
         let before = lock(&self.intake.early).ready.clone();
         let marked = entries.iter().filter_map(|it| it.strip_suffix(MARKER));
         let marked = marked.filter(|it| entries.binary_search_by(|own| (**own).cmp(it)).is_ok());
-        let ready = BTreeMap::from_iter(marked.map(|entry| {
+        let mut ready = BTreeMap::from_iter(marked.map(|entry| {
             let document = match before.get(entry) {
                 Some(Some(known)) => Some(known.clone()),
                 None if !is_late => None,
@@ -114,8 +113,17 @@ impl StationRunner {
             };
             (entry.to_owned(), document)
         }));
-        let is_news = !(ready.values().flatten()).eq(before.values().flatten());
-        lock(&self.intake.early).ready = ready;
+        let found = ready.values().flatten().cloned().collect();
+        let (whole, _) = self.kept.rules().gather(&holdings, found);
+        let documents = Vec::from_iter(whole.iter().map(|it| it.document.clone()));
+        // Each keeps the basis that it was first found with.
+        ready.extend(whole.into_iter().map(|it| (it.entry.clone(), Some(it))));
+        let early = &mut *lock(&self.intake.early);
+        let is_new = |it: &&Document| !holdings.knows(&it.id);
+        let [old, new] =
+            [&early.documents, &documents].map(|it| it.iter().filter(is_new).map(|it| &it.id));
+        let is_news = !old.eq(new);
+        (early.ready, early.documents) = (ready, documents);
         Ok(is_news)
     }
 }

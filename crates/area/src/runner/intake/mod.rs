@@ -113,14 +113,14 @@ impl StationRunner {
 
     /// Documents that are `sent` are on trial, for which any copy may judge.
     fn hear_documents(&self, judge: &mut Judge, first: &First, sent: &[Document]) -> Vec<Current> {
-        let mut strays = strays(&self.inlet().troubles().borrow(), &self.config);
+        let troubles = self.inlet().troubles().borrow().clone();
+        let mut strays = strays(&troubles, &self.config);
         let (holdings, horizon) = (self.kept.holdings(), self.horizon.borrow().clone());
         let unbegun = lock(&self.intake.unbegun).clone();
         let early = lock(&self.intake.early);
         let fault = (early.fault.clone()).or(unbegun.filter(|_| !holdings.has_begun()));
         strays.extend(fault.map(|it| (WHOLE_FOLDER.into(), it)));
-        let unkept = early
-            .documents()
+        let unkept = (early.documents().chain(&troubles.unsaved))
             .filter(|it| holdings.digests(&it.id.name).is_empty());
         let unkept = Vec::from_iter(unkept.chain(sent).cloned());
         drop(early);
@@ -206,9 +206,14 @@ impl StationRunner {
         let (mut holdings, mut troubles) = (self.kept.watch(), self.inlet().troubles());
         loop {
             holdings.mark_unchanged();
-            let Troubles { alarms, fault, .. } = troubles.borrow_and_update().clone();
+            let Troubles {
+                alarms,
+                fault,
+                unsaved_cause,
+                ..
+            } = troubles.borrow_and_update().clone();
             let alarms = Vec::from_iter(alarms.into_values());
-            self.fault(WHOLE_FOLDER, fault);
+            self.fault(WHOLE_FOLDER, fault.or(unsaved_cause));
             self.warn(REVISIONS, (!alarms.is_empty()).then(|| alarms.join("; ")));
             self.blocking(StationRunner::judge).await;
             tokio::select! {
@@ -255,7 +260,10 @@ impl StationRunner {
         if !accepted.is_empty() {
             self.kept.accept(accepted).await?;
         }
-        let holdings = self.kept.holdings();
+        let (holdings, backlog, count) =
+            (self.kept.holdings(), self.inlet().backlog(), spent.len());
+        let spent = Vec::from_iter(spent.into_iter().filter(|it| !backlog.contains(it)));
+        let are_answered = spent.len() == count;
         let is_reading = |id: &Id| id.name.file == METER && holdings.is_accepted(id);
         let (mut readings, mut spent): (Vec<_>, Vec<_>) = spent.into_iter().partition(is_reading);
         let (count, excess) = (readings.len(), readings.len().saturating_sub(MOST_UNSHARED));
@@ -268,7 +276,7 @@ impl StationRunner {
         if !spent.is_empty() {
             self.kept.retire(spent).await?;
         }
-        Ok(is_all && is_logged)
+        Ok(is_all && is_logged && are_answered)
     }
 
     /// The documents to accept, and those to retire after that. It blocks.

@@ -36,11 +36,12 @@ impl Stock {
 
     /// Whether its copy lacks a document of these, or the verdict on one.
     fn lacks_some_of(&self, own: &Holdings) -> bool {
-        own.documents().any(|Document { id, .. }| {
-            let is_held = self.inventory.holds(id) && !own.is_accepted(id);
-            !(is_held || self.inventory.held.get(id) == Some(&true))
-                && self.spent.iter().all(|it| it.0 != *id)
-        })
+        self.inventory.lacks_facts_of(own)
+            || own.documents().any(|Document { id, .. }| {
+                let is_held = self.inventory.holds(id) && !own.is_accepted(id);
+                !(is_held || self.inventory.held.get(id) == Some(&true))
+                    && self.spent.iter().all(|it| it.0 != *id)
+            })
     }
 }
 
@@ -55,7 +56,7 @@ impl Pair {
         Stock {
             is_active: matches!(*self.role.borrow(), Role::Active { .. }),
             inventory: own.inventory(),
-            spent: own.spent_in(theirs),
+            spent: spent_for(own, theirs),
             strangers: first::strangers(own, theirs),
             replaced: lock(&self.replaced).clone(),
         }
@@ -125,20 +126,15 @@ impl StationRunner {
         for _ in 0..MOST_CALLS {
             let own = self.kept.holdings();
             let stock = pair.stock_of(&own, &pair.their_inventory());
-            let mut room = BATCH_BYTES;
-            let documents = wanted.iter().filter_map(|it| own.get(it)).take_while(|it| {
-                let left = room.saturating_sub(it.bytes.len());
-                std::mem::replace(&mut room, left) > 0
-            });
             let offer = Offer {
-                documents: documents.cloned().collect(),
+                documents: own.batch(&wanted, BATCH_BYTES),
                 stock: stock.clone(),
                 clock: self.now().files,
             };
             let reply: Reply = pair.call(Request::OutputsLock(offer)).await?;
             ensure!(pair.partner() == partner, "it has another standby now");
             wanted = reply.wanted;
-            let is_told = own.spent_in(&reply.stock.inventory) == stock.spent
+            let is_told = spent_for(&own, &reply.stock.inventory) == stock.spent
                 && first::strangers(&own, &reply.stock.inventory) == stock.strangers;
             pair.heard.send_replace(Some(reply.stock.clone()));
             pair.replied.send_replace(Some(reply.stock));
@@ -170,8 +166,9 @@ impl StationRunner {
         let note = note?;
         let own = self.kept.holdings();
         let is_wanted = |it: &&Id| !own.knows(it) && is_welcome(it, &own, &theirs, &note);
+        let wanted = theirs.inventory.held.keys().filter(is_wanted).cloned();
         Ok(Reply {
-            wanted: Vec::from_iter(theirs.inventory.held.keys().filter(is_wanted).cloned()),
+            wanted: (wanted.chain(own.bases_wanted_from(&theirs.inventory))).collect(),
             stock: pair.stock_of(&own, &theirs.inventory),
         })
     }
@@ -239,10 +236,7 @@ impl StationRunner {
             self.fault(OTHERS, None);
         }
         saved?;
-        let is_news = |id: &&Id| own.is_accepted(id) && !before.is_accepted(id);
-        (stock.inventory.held.keys().filter(is_news))
-            .filter(|id| !own.is_passed(&id.name))
-            .for_each(|id| self.inlet().end_alarm(&id.name.file));
+        self.inlet().show_conflicts();
         let replaced = self.kept.replaced().await.unwrap_or_default();
         *lock(&pair.replaced) = first::unsettled(&own, replaced);
         if own != before {
@@ -268,8 +262,12 @@ impl StationRunner {
             self.kept.set_aside(id).await?;
         }
         let own = self.kept.holdings();
+        let bases = Vec::from_iter(documents.extract_if(.., |it| !theirs.inventory.holds(&it.id)));
         documents.retain(|it| is_welcome(&it.id, &own, theirs, note));
         self.kept.keep(documents).await?;
+        if !bases.is_empty() {
+            self.kept.keep_bases(bases).await?;
+        }
         // The meter's log must have a document's rows before its bytes go.
         let spent = theirs
             .spent
@@ -289,6 +287,15 @@ impl StationRunner {
 
 /// What a fault says can't be saved.
 pub(super) const OTHERS: &str = "other copy's inputs";
+
+/// A copy that knows a meter document's name is taken to have its rows, so those names don't go alone.
+fn spent_for(own: &Holdings, theirs: &Inventory) -> Vec<(Id, bool)> {
+    [
+        own.unknown_in(theirs, |it| it != METER),
+        own.spent_in(theirs),
+    ]
+    .concat()
+}
 
 fn is_welcome(id: &Id, own: &Holdings, theirs: &Stock, note: &NoteCitations) -> bool {
     !first::is_first(id) || first::is_welcome(id, own, theirs, note)

@@ -73,7 +73,7 @@ impl Machine {
             ..Surroundings::real(config).unwrap()
         };
         let folder = Arc::new(RealDisk::open(&config.folder).unwrap());
-        let kept = finish(Kept::open(folder)).unwrap();
+        let kept = finish(Kept::open(folder, station::inputs::RULES)).unwrap();
         let mut solver = Solver::new(config, true);
         solver.board = self.board.unwrap_or(solver.board);
         let (station, jobs) = StationRunner::with_solver("a", config, around, kept, solver);

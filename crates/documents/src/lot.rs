@@ -1,0 +1,95 @@
+//! Documents that `flexgate deliver` leaves in the folder together. Each one's marker lists them all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use disk::{Disk, Format};
+
+use crate::{Document, Holdings, MARKER, Rules};
+
+const FORMAT: Format = Format {
+    name: "lot",
+    version: 1,
+};
+/// A longer marker is a feed's own.
+const MOST_BYTES: u64 = 1 << 20;
+
+/// A document that lies in the folder with its marker.
+#[derive(Clone, PartialEq)]
+pub struct Ready {
+    pub entry: String,
+    pub document: Document,
+    /// The entries that its marker lists.
+    lot: Vec<String>,
+}
+
+pub(crate) fn marker(entries: &[String]) -> io::Result<Vec<u8>> {
+    match entries {
+        [_] => Ok(Vec::new()),
+        _ => FORMAT.encode(&entries),
+    }
+}
+
+impl Ready {
+    pub fn read(disk: &dyn Disk, entry: &str, document: Document) -> io::Result<Self> {
+        let (marker, mut lot) = (format!("{entry}{MARKER}"), Vec::new());
+        if (1..MOST_BYTES).contains(&disk.length(&marker)?.unwrap_or(0)) {
+            // A feed may put anything there, and let nobody read it.
+            lot = FORMAT
+                .load(disk, &marker)
+                .ok()
+                .flatten()
+                .unwrap_or_default();
+        }
+        let entry = entry.into();
+        Ok(Self {
+            entry,
+            document,
+            lot,
+        })
+    }
+
+    pub(crate) fn is_alone(&self) -> bool {
+        self.lot.is_empty()
+    }
+
+    pub(crate) fn is_with(&self, other: &Self) -> bool {
+        self.entry == other.entry || self.lot.contains(&other.entry)
+    }
+}
+
+impl Rules {
+    /// Gives each its lot and its basis. Those whose lot is not all there are given apart, with an entry
+    /// that it lacks.
+    pub fn gather(
+        self,
+        holdings: &Holdings,
+        all: Vec<Ready>,
+    ) -> (Vec<Ready>, Vec<(String, String)>) {
+        let found = BTreeSet::from_iter(all.iter().map(|it| it.entry.clone()));
+        let is_lacking = |entry: &&String| {
+            let is_kept = entry
+                .parse()
+                .is_ok_and(|it| !holdings.digests(&it).is_empty());
+            !found.contains(*entry) && !is_kept
+        };
+        let (mut lots, mut waiting) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for ready in all {
+            match ready.lot.iter().find(is_lacking) {
+                Some(lacking) => waiting.push((ready.entry.clone(), lacking.clone())),
+                None => lots.entry(ready.lot.clone()).or_default().push(ready),
+            }
+        }
+        let mut whole = Vec::new();
+        for (lot, members) in lots {
+            let mut documents = Vec::from_iter(members.iter().map(|it| it.document.clone()));
+            if !lot.is_empty() {
+                self.bind(&mut documents);
+            }
+            self.ground(holdings, &mut documents);
+            let members = members.into_iter().zip(documents);
+            whole.extend(members.map(|(it, document)| Ready { document, ..it }));
+        }
+        (whole, waiting)
+    }
+}
