@@ -68,7 +68,10 @@ impl Stores {
 /// What one table says.
 #[derive(Default)]
 pub struct Rows {
+    /// Each one's latest row.
     pub by_store: BTreeMap<String, Reading>,
+    /// The sound rows before those, which count if the latest is bad or in the future.
+    earlier: Vec<(String, Reading)>,
     /// The ids that are no store's, though a later `devices.csv` may make them so.
     others: BTreeSet<String>,
     /// Rows that were corrected or passed over.
@@ -274,6 +277,7 @@ impl Rows {
     pub fn parse(bytes: &[u8], stores: &Stores) -> grid::Result<Self> {
         let (table, mut rows) = (Table::parse(CHARGE, bytes, &COLUMNS)?, Self::default());
         let (mut out_of_range, mut in_kwh, mut in_mwh) = (Vec::new(), Vec::new(), 0);
+        let mut by_time = BTreeMap::new();
         for row in table.rows() {
             let Some(store) = stores.get(row.text("id")) else {
                 let remark = row.bad_cell("id", "which is not a battery or a charger of this area");
@@ -281,23 +285,27 @@ impl Rows {
                 rows.others.insert(row.text("id").into());
                 continue;
             };
-            let reading = row.time("time").and_then(|time| {
+            let time = row.time("time");
+            let reading = time.clone().and_then(|time| {
                 let mwh = row.number("mwh")?;
                 let state = rows.within_range(row, mwh, store);
                 in_mwh += usize::from(state.is_ok() && mwh != 0.0);
                 in_kwh.extend(state.clone().err().filter(|_| fits_as_kwh(mwh, store)));
                 Ok((time, state.inspect_err(|it| out_of_range.push(it.clone()))?))
             });
-            let reading = match (rows.by_store.remove(&store.id), reading) {
-                (Some(Ok(other)), Ok(own)) if own.0 == other.0 => {
-                    Err(row.error("it repeats an earlier row").to_string())
-                }
-                (Some(Ok(other)), Ok(own)) if own.0 < other.0 => Ok(other),
-                // A bad row may be the latest.
-                (Some(Err(cause)), _) => Err(cause),
-                (_, own) => own.map_err(|it| it.to_string()),
-            };
-            rows.by_store.insert(store.id.clone(), reading);
+            let reading = reading.map_err(|it| it.to_string());
+            // A row with no time may be the latest.
+            let place = (&store.id, time.unwrap_or(Timestamp::MAX));
+            let known = by_time.entry(place).or_insert_with(|| reading.clone());
+            if known.is_ok() && *known != reading {
+                let repeat = row.error("it repeats an earlier row's time, with another figure");
+                *known = reading.and(Err(repeat.to_string()));
+            }
+        }
+        for ((id, _), reading) in by_time {
+            if let Some(earlier @ Ok(_)) = rows.by_store.insert(id.clone(), reading) {
+                rows.earlier.push((id.clone(), earlier));
+            }
         }
         // The file is then in other units, and its rows that are in range are wrong too.
         if out_of_range.len() > (table.rows().len() / 2).max(1) {
@@ -312,6 +320,11 @@ impl Rows {
             )),
             _ => Ok(rows),
         }
+    }
+
+    /// Each store's come in order of time.
+    pub fn all(&self) -> impl Iterator<Item = (&String, &Reading)> {
+        (self.earlier.iter().map(|it| (&it.0, &it.1))).chain(&self.by_store)
     }
 
     fn all_bad(bytes: &[u8], stores: &Stores, cause: &grid::Error) -> Self {

@@ -118,7 +118,7 @@ impl State {
                     None => then(sighting.at.steady) - waited.unwrap_or_default(),
                 };
                 let came = gauges.date(id, came);
-                gauges.take(&rows.by_store, id.name.revision.into(), came);
+                gauges.take(rows.all(), id.name.revision.into(), came);
             }
             last = charges.clone();
         }

@@ -169,7 +169,12 @@ async fn a_passed_period_keeps_its_batteries_when_their_file_ages() {
 
 #[tokio::test]
 async fn a_passed_period_keeps_a_battery_whose_next_row_is_bad() {
-    for rows in ["", "NOW,a,", "NOW,a,1\nNOW,a,1", "2099-01-01T00:00:00Z,a,1"] {
+    for rows in [
+        "",
+        "NOW,a,",
+        "NOW,a,1\nNOW,a,0.9",
+        "2099-01-01T00:00:00Z,a,1",
+    ] {
         let mut plant = draining([1.0; 2]).await;
         plant.go_to(0, 5.0);
         let rows = rows.replace("NOW", &plant.now().to_string());
