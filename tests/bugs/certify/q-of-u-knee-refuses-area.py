@@ -2,8 +2,10 @@
 
 The curve's knee lies inside the band. The battery has 1.6 times the Q that it takes to hold one exchange across
 the band, which pandapower confirms. The area is refused all the same. The control's curve has the same
-swing across the band, with no knee in it.
+swing across the band, with no knee in it. With `--p-of-u` a small roof has a P(U) curve.
 """
+
+import sys
 
 import numpy as np
 from harness.replay import Refused, battery, flow, imported, pp
@@ -24,6 +26,10 @@ def check():
     points = ([1.0, 1.03], [0, -0.44]) if CONTROL else ([0.92, 0.98, 1.02, 1.08], [4.4, 0, 0, -4.4])
     curve = Characteristic(net, *points)
     CharacteristicControl(net, "sgen", "q_mvar", 0, "res_bus", "vm_pu", 1, curve.index, tol=1e-7)
+    if "--p-of-u" in sys.argv:
+        roof = pp.create_sgen(net, 1, 0.001, type="PV")
+        cap = Characteristic(net, [1.0, 1.1], [0.001, 0]).index
+        CharacteristicControl(net, "sgen", "p_mw", roof, "res_bus", "vm_pu", 1, cap, tol=1e-7)
     try:
         imported(net, 1)
         return True, "the area gets a set"

@@ -2,15 +2,27 @@
 
 The authority's folder is backed up at setup. An area is rotated, and the folder is later restored from that backup.
 Two days after the first rotation the area is rotated again. With --control the folder isn't restored.
+With --python the area's key is used by the Python client.
 """
 
 import os
 import shutil
 import subprocess
+import sys
 
 from harness import CONTROL, FLEXGATE, TOP, main, shims
+from harness.api import Client, RegistryError
 from harness.keyring_steps import DAY_S, certify
 from harness.upkeep import Upkeep
+
+
+def in_python():
+    with Client(TOP / "a001/config.toml") as client:
+        try:
+            client.overview()
+        except RegistryError as failure:
+            return 1, str(failure)
+    return 0, "served"
 
 
 def check():
@@ -26,7 +38,7 @@ def check():
         shutil.rmtree(TOP / "ca")
         (TOP / "backup").rename(TOP / "ca")
     said = x.run(*words, certify(x, "a001", who))
-    status = x.run("status", "--config=a001/config.toml")
+    status = in_python() if "--python" in sys.argv else x.run("status", "--config=a001/config.toml")
     return not status[0], f"revoke: {said}; the area's key: {str(status)[:150]}"
 
 

@@ -4,6 +4,7 @@ While the registry is down, scheduler-2 gets a list. Scheduler-1 starts, gets a 
 Once the registry is back, the outage must stand. `--control` leaves out that restart.
 With `--plain` the lists have no numbers, so nothing orders them. Scheduler-2 then reaches the registry first,
 and scheduler-1 must refuse the outage with an alarm. Once it is delivered again, it must stand.
+With `--once` too, nobody delivers it again.
 """
 
 import signal
@@ -40,7 +41,8 @@ def check():
         is_told = lambda: "Deliver this one again" in c.health(one)[1]
         if not until(is_told, 20) or not until(lambda: c.ping(1).scheduler_alarms, 10):
             return False, f"the outage lost, and /health says {c.health(one)}"
-        say(put(one, "outages.csv", NO_OUTAGES + "branch,2,,\n", 20))
+        if CONTROL or "--once" not in sys.argv:
+            say(put(one, "outages.csv", NO_OUTAGES + "branch,2,,\n", 20))
     else:
         time.sleep(20)
     flows = c.first_flows(c.gate())
