@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
-use station::telecontrol::Picture;
+use station::telecontrol::{Mandate, Picture};
 
 /// How long an answer counts, from when it was asked for. So one that was held up on its way, or while
 /// the gateway was paused, vouches for nothing.
 pub const LEASE: Duration = Duration::from_secs(3);
+
+/// A copy that reaches the registry is confirmed every 10 s.
+const CONFIRMED_FOR: Duration = Duration::from_secs(15);
 
 /// One copy's answer.
 #[derive(Clone)]
@@ -17,6 +20,19 @@ pub struct Sight {
     pub picture: Arc<Picture>,
     /// When the request was sent, and when it came by the area's clock.
     pub asked: (Instant, Timestamp),
+    pub mandate: Option<Mandate<Instant>>,
+}
+
+impl Sight {
+    /// Whether the registry has just had this copy as the active one, and well after it last had the `other`.
+    /// A higher number of the other's is then from before a restore.
+    fn outdates(&self, other: &Self, now: Instant) -> bool {
+        let last = |it: Mandate<Instant>| it.confirmed.map_or(it.claimed, |at| at.max(it.claimed));
+        let own = self.mandate.filter(|it| now < last(*it) + CONFIRMED_FOR);
+        own.is_some_and(|own| {
+            (other.mandate).is_none_or(|it| Some(last(it) + LEASE) < own.confirmed)
+        })
+    }
 }
 
 #[derive(Clone)]
@@ -28,8 +44,10 @@ enum Contact {
 
 pub struct Copies {
     contacts: Vec<Contact>,
-    /// The highest incarnation ever seen. A copy that is cut off goes on under a lower one.
+    /// The highest incarnation seen since any restore of the registry. A copy that is cut off goes on under a lower one.
     pub highest: u64,
+    /// It had been given out by then.
+    highest_at: Instant,
     /// The last sight of the copy that is handing over. Its files stand until its successor has written its
     /// own, and so does this, within its lease.
     bridge: Option<Sight>,
@@ -44,6 +62,7 @@ impl Copies {
         Self {
             contacts: vec![Contact::Untried; count],
             highest: if count > 1 { highest } else { 0 },
+            highest_at: clock.0,
             bridge: None,
             clock,
             has_told_time: false,
@@ -53,14 +72,26 @@ impl Copies {
     /// `None` says that the copy didn't answer.
     pub fn see(&mut self, copy: usize, sight: Option<Sight>, now: Instant) {
         self.mend_bridge(copy, sight.as_ref(), now);
-        // A lone copy's number may fall, after a restore of the registry.
-        if let Some(sight) = sight.as_ref().filter(|_| self.contacts.len() > 1) {
-            self.highest = self.highest.max(sight.picture.incarnation.unwrap_or(0));
+        self.contacts[copy] = sight.clone().map_or(Contact::Lost, Contact::Seen);
+        // A lone copy's number may fall, after a restore of the registry. So may that of one of several, if
+        // the registry has since confirmed it.
+        if let Some(sight) =
+            sight.filter(|it| self.contacts.len() > 1 && !self.is_outdated(it, now))
+            && let Some(own) = sight.picture.incarnation
+            && (own > self.highest
+                || own < self.highest
+                    && sight.mandate.and_then(|it| it.confirmed) > Some(self.highest_at))
+        {
+            (self.highest, self.highest_at) = (own, now);
         }
-        self.contacts[copy] = sight.map_or(Contact::Lost, Contact::Seen);
         if let Some(active) = self.active(now) {
             (self.clock, self.has_told_time) = (active.asked, true);
         }
+    }
+
+    fn is_outdated(&self, sight: &Sight, now: Instant) -> bool {
+        let outdates = |it: &Contact| matches!(it, Contact::Seen(it) if it.outdates(sight, now));
+        self.contacts.iter().any(outdates)
     }
 
     fn mend_bridge(&mut self, copy: usize, sight: Option<&Sight>, now: Instant) {
@@ -99,7 +130,8 @@ impl Copies {
                 Contact::Untried => return None,
                 Contact::Seen(sight)
                     if sight.picture.incarnation >= Some(self.highest)
-                        && now < sight.asked.0 + LEASE =>
+                        && now < sight.asked.0 + LEASE
+                        && !self.is_outdated(sight, now) =>
                 {
                     found = found.or(Some(sight));
                 }
@@ -135,6 +167,7 @@ fn a_handover_is_bridged_until_either_copy_has_changed_its_files() {
                     copy,
                     picture,
                     asked,
+                    mandate: None,
                 }),
                 start,
             );

@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
 use station::telecontrol::{
-    DevicePoint, Picture, PointId, PointReading, Readings, Receipt, Switchgear,
+    DevicePoint, NOT_ACTIVE, Picture, PointId, PointReading, Readings, Receipt, Switchgear,
 };
 
 use crate::Config;
 use crate::gauge::{Gauge, Reading, Rules};
+use crate::memory::{KeptState, Memory};
 use crate::points::{Input, Signal};
 
 /// States are repeated this often, so the area knows which are still vouched for.
@@ -48,7 +49,8 @@ pub struct Parcel {
 struct Round {
     /// The last that the area took.
     last: Option<Parcel>,
-    retry_at: Option<Instant>,
+    /// When the copy of this incarnation may be sent it again.
+    retry_at: Option<(Option<u64>, Instant)>,
     refusal: Option<String>,
     passed_over: Vec<String>,
 }
@@ -141,6 +143,31 @@ impl Courier {
         self.samples.insert(last.0, (last.1, mean));
     }
 
+    pub fn memory(&self, at: (Instant, Timestamp)) -> Memory {
+        let state = |(_, it): (_, &Gauge)| {
+            let state = KeptState {
+                state: it.state(at)?,
+                is_owed: it.owed_since.is_some(),
+            };
+            Some((it.point.id()?, state))
+        };
+        // One is only on its way.
+        let backlog = self.samples.values().filter(|_| self.samples.len() > 1);
+        Memory {
+            states: self.of_lot(Lot::Switchgear).filter_map(state).collect(),
+            samples: backlog.copied().collect(),
+        }
+    }
+
+    pub fn recall(&mut self, memory: &Memory, now: Instant) {
+        for gauge in &mut self.gauges {
+            if let Some(kept) = gauge.point.id().and_then(|it| memory.states.get(&it)) {
+                gauge.recall(kept.state, kept.is_owed, now);
+            }
+        }
+        memory.samples.iter().for_each(|it| self.keep(it.0, it.1));
+    }
+
     /// Whether the area goes by a network that is known not to be the real one.
     pub fn is_misinformed(&self, time: Timestamp) -> bool {
         let is_overdue = |it: &Gauge| it.owed_since.is_some_and(|it| time >= it + OVERDUE);
@@ -165,7 +192,10 @@ impl Courier {
         let mut lots = [Lot::Switchgear, Lot::Meter, Lot::Charges].into_iter();
         lots.find_map(|lot| {
             let (round, second) = (&self.rounds[lot as usize], time.as_second());
-            if round.retry_at.is_some_and(|it| now < it) {
+            if round
+                .retry_at
+                .is_some_and(|it| it.0 == picture.incarnation && now < it.1)
+            {
                 return None;
             }
             let (cycle, interval) = match lot {
@@ -261,6 +291,7 @@ impl Courier {
                 id: gauge.point.id()?,
                 last: gauge.state(at),
                 is_believed: gauge.reading(at.1, &self.rules).is_ok(),
+                is_recalled: gauge.is_recalled,
             })
         };
         Switchgear {
@@ -277,8 +308,9 @@ impl Courier {
     pub fn sign(&mut self, mut parcel: Parcel, receipt: Option<Receipt>, now: Instant) {
         let round = &mut self.rounds[parcel.lot as usize];
         let Some(Ok(passed_over)) = receipt else {
-            round.refusal = receipt.and_then(Result::err).or(round.refusal.take());
-            round.retry_at = Some(now + RETRY);
+            let refusal = receipt.and_then(Result::err).filter(|it| it != NOT_ACTIVE);
+            round.refusal = refusal.or(round.refusal.take());
+            round.retry_at = Some((parcel.occasion.0, now + RETRY));
             return;
         };
         for &(place, changes) in &parcel.gauges {

@@ -1,6 +1,7 @@
-//! The states that this gateway had points for under another name, before its folder or its machine was renamed.
+//! The states that this gateway had points for, under this name or before its folder or its machine was renamed.
 //!
-//! An area takes those for a second gateway's, so it must be told if their rows are gone.
+//! An area must be told if their rows are gone. It takes another name for a second gateway's, and one that has
+//! lost its state waits for each point that it had.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -22,13 +23,14 @@ type Readers = BTreeMap<(String, PointId), String>;
 /// Adds them to the unused points, and notes the present ones for the next start.
 pub fn drop_deleted_points(hub: &mut Hub, disk: &dyn Disk, name: &str) {
     let mut readers: Readers = FORMAT.load(disk, FILE).ok().flatten().unwrap_or_default();
-    readers.retain(|_, it| it != name);
     for area in &mut hub.areas {
-        let read = area.courier.gauges.iter().filter_map(|it| it.point.id());
-        readers.extend(read.map(|it| ((area.id.clone(), it), name.into())));
-        let deleted = readers
-            .iter()
-            .filter(|(key, reader)| key.0 == area.id && *reader != name);
+        let read = BTreeSet::from_iter(area.courier.gauges.iter().filter_map(|it| it.point.id()));
+        readers.extend(
+            read.iter()
+                .map(|it| ((area.id.clone(), it.clone()), name.into())),
+        );
+        let deleted =
+            (readers.iter()).filter(|(key, _)| key.0 == area.id && !read.contains(&key.1));
         let names = BTreeSet::from_iter(deleted.clone().map(|it| it.1)).into_iter();
         area.courier.former = names.filter(|it| has_moved(it, name)).cloned().collect();
         (area.courier.dropped).extend(deleted.map(|(key, _)| key.1.clone()));

@@ -15,6 +15,7 @@ const CLOCK_ERROR: SignedDuration = SignedDuration::from_mins(1);
 const SET_BACK: SignedDuration = SignedDuration::from_secs(1);
 /// A measured value calls for an interrogation no more often, since it may change all the time.
 const ASK_AGAIN: SignedDuration = SignedDuration::from_secs(10);
+const UNSENT: &str = "its source has not sent it";
 const TOO_OLD: &str = "it is older than max_age_s";
 
 #[derive(Clone)]
@@ -38,6 +39,14 @@ pub struct Reading {
     came: (Instant, Timestamp),
 }
 
+/// Which of a source's two links. The spare one is open only while the main one lacks something.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Feed {
+    Main,
+    Spare,
+}
+
+#[derive(Clone)]
 pub struct Gauge {
     pub point: Point,
     /// The last that was believed.
@@ -50,6 +59,10 @@ pub struct Gauge {
     doubt: Option<&'static str>,
     /// The latest tag on this link. Another server of the source has tags of its own.
     link_tag: Option<Timestamp>,
+    /// The link that it goes by.
+    pub feed: Feed,
+    /// Whether the last is an earlier process's.
+    pub is_recalled: bool,
 }
 
 impl Gauge {
@@ -61,12 +74,28 @@ impl Gauge {
             owed_since: None,
             doubt: None,
             link_tag: None,
+            feed: Feed::Main,
+            is_recalled: false,
         }
+    }
+
+    /// Starts from the last good state of an earlier process, for which nothing vouches now.
+    pub fn recall(&mut self, state: PointState, is_owed: bool, now: Instant) {
+        self.last = Some(Reading {
+            value: state.is_on.into(),
+            time: state.since,
+            since: state.since,
+            tag: None,
+            true_at: state.confirmed,
+            came: (now, state.confirmed),
+        });
+        (self.doubt, self.is_recalled) = (Some(UNSENT), true);
+        self.owed_since = is_owed.then_some(Timestamp::MIN);
     }
 
     pub fn reading(&self, now: Timestamp, rules: &Rules) -> Result<Reading, &'static str> {
         self.doubt.map_or(Ok(()), Err)?;
-        let last = self.last.ok_or("its source has not sent it")?;
+        let last = self.last.ok_or(UNSENT)?;
         (now <= last.true_at + rules.max_age)
             .then_some(last)
             .ok_or(TOO_OLD)
@@ -105,6 +134,31 @@ impl Gauge {
     pub fn lose(&mut self) {
         self.doubt = Some("the link to its source was lost");
         self.link_tag = None;
+    }
+
+    /// As [`Self::take`]. The main link's good values count, and while it has none, the spare one's.
+    pub fn take_from(
+        &mut self,
+        feed: Feed,
+        (object, is_asked): (Object, bool),
+        came: (Instant, Timestamp),
+        rules: &Rules,
+    ) -> bool {
+        if feed == self.feed {
+            return self.take(object, is_asked, came, rules);
+        }
+        let is_believed = self.reading(came.1, rules).is_ok();
+        if feed == Feed::Spare && is_believed {
+            return false;
+        }
+        let mut other = self.clone();
+        other.lose();
+        other.feed = feed;
+        let must_ask = other.take(object, is_asked, came, rules);
+        if other.reading(came.1, rules).is_ok() || feed == Feed::Main && !is_believed {
+            *self = other;
+        }
+        must_ask
     }
 
     /// `is_asked` says that it is of an interrogation or a scan, and no event. Returns whether to interrogate: a state with
@@ -164,7 +218,7 @@ impl Gauge {
             self.changes += 1;
             self.owed_since.get_or_insert(now);
         }
-        self.link_tag = tag.flatten().or(link_tag);
+        (self.link_tag, self.is_recalled) = (tag.flatten().or(link_tag), false);
         self.last = Some(Reading {
             value,
             time,

@@ -1,6 +1,6 @@
 //! All that the gateway knows. It does no I/O and reads no clock.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -9,15 +9,15 @@ use grid::PERIOD;
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 use station::telecontrol::{DevicePoint, Masters, Picture};
-use summary::Digest;
 use tokio::sync::Notify;
 
 use crate::Config;
 use crate::attendance::Attendance;
 use crate::copies::{Copies, LEASE};
 use crate::courier::{Courier, Parcel};
-use crate::gauge::{Gauge, Rules};
+use crate::gauge::{Feed, Gauge, Rules};
 use crate::image::Image;
+use crate::memory::Memory;
 use crate::points::{Input, Order, Output, Point, Points, Signal};
 use crate::view::View;
 use crate::wire::asdu::Object;
@@ -36,6 +36,8 @@ pub struct Area {
     pub courier: Courier,
     /// Tells its deliveries to look again.
     pub bell: Arc<Notify>,
+    /// Says that a point may have moved, or been taken.
+    pub memory_bell: Arc<Notify>,
     /// Until when the image is true of it, if nothing happens.
     good_until: Instant,
     misinformed_until: Instant,
@@ -47,7 +49,6 @@ pub struct Area {
     pub complaint: Option<String>,
     /// The devices whose outputs have a row in the points file, unless no setpoint or output is used.
     commanded: Option<HashSet<String>>,
-    layout: String,
 }
 
 pub struct Hub {
@@ -56,7 +57,13 @@ pub struct Hub {
     pub tags_answers: bool,
     /// The stations to interrogate, since a new copy may have missed a move and wait for every state.
     pub wanted: HashSet<u16>,
+    /// Those of them that a main link has taken up, for the spare one.
+    pub wanted_of_spare: HashSet<u16>,
+    /// The stations of which the main link has long lacked some point.
+    pub lacking: HashSet<u16>,
     pub attendance: Attendance,
+    /// As [`Masters::points_file`].
+    points_file: String,
     image: Image,
     /// Each input's area and gauge, by its station and address.
     inputs: HashMap<(u16, u32), (usize, usize)>,
@@ -86,6 +93,10 @@ impl Area {
         ))
     }
 
+    pub fn memory(&self, now: Instant) -> Memory {
+        self.courier.memory((now, self.copies.time(now)))
+    }
+
     /// The next delivery, and the copy that gets it.
     pub fn due(&mut self, now: Instant) -> Option<(usize, Parcel)> {
         (self.courier).sample((now, self.copies.time(now)), self.copies.has_told_time);
@@ -113,22 +124,11 @@ fn device_points(points: &[&Point]) -> Vec<DevicePoint> {
     lowest.into_iter().map(point).collect()
 }
 
-/// As [`Masters::layout`].
-fn layout<'a>(config: &Config, points: impl Iterator<Item = &'a Point>) -> String {
-    let rows = BTreeSet::from_iter(points.map(Point::to_string));
-    let text = format!(
-        "{} {}",
-        config.address().port(),
-        Vec::from_iter(rows).join("\n")
-    );
-    Digest::of(text.as_bytes()).to_string()
-}
-
 impl Hub {
     /// `name` tells it from its areas' other gateways.
     pub fn share(
         config: &Config,
-        name: &str,
+        [name, points_file]: [&str; 2],
         points: &Points,
         copies: impl Fn(&str) -> Copies,
         (now, time): (Instant, Timestamp),
@@ -167,6 +167,7 @@ impl Hub {
                 copies: copies(id),
                 courier,
                 bell: Arc::default(),
+                memory_bell: Arc::default(),
                 good_until: now,
                 misinformed_until: now,
                 is_relayed: false,
@@ -174,7 +175,6 @@ impl Hub {
                 periods: [None; 2],
                 complaint: None,
                 commanded: commanded.remove(id).filter(|it| it.0).map(|it| it.1),
-                layout: layout(config, all.iter().filter(|it| it.area == *id)),
             });
             numbered.extend(points.into_iter().map(|it| (number, it)));
         }
@@ -183,6 +183,9 @@ impl Hub {
             zone: rules.zone,
             tags_answers: config.tag_answers,
             wanted: HashSet::new(),
+            wanted_of_spare: HashSet::new(),
+            lacking: HashSet::new(),
+            points_file: points_file.into(),
             attendance: Attendance::default(),
             image: Image::new(numbered.into_iter(), time),
             inputs,
@@ -204,7 +207,7 @@ impl Hub {
         let area = &self.areas[area];
         Masters {
             gateway: area.courier.gateway.clone(),
-            layout: area.layout.clone(),
+            points_file: self.points_file.clone(),
             has_outputs: area.commanded.is_some(),
             is_linked: is_linked && area.is_relayed,
             silent_for,
@@ -281,8 +284,14 @@ impl Hub {
         (area.picture, area.periods, area.complaint) = (picture, periods, complaint);
     }
 
-    /// As [`Gauge::take`]. A point that isn't mapped is ignored.
-    pub fn take(&mut self, station: u16, object: Object, is_asked: bool, now: Instant) -> bool {
+    /// As [`Gauge::take_from`]. A point that isn't mapped is ignored.
+    pub fn take(
+        &mut self,
+        (feed, station): (Feed, u16),
+        object: Object,
+        is_asked: bool,
+        now: Instant,
+    ) -> bool {
         let Some(&(area, gauge)) = self.inputs.get(&(station, object.address)) else {
             return false;
         };
@@ -290,21 +299,44 @@ impl Hub {
             copies,
             courier,
             bell,
+            memory_bell,
             ..
         } = &mut self.areas[area];
         let time = copies.time(now);
         let time = time.round(jiff::Unit::Millisecond).unwrap_or(time);
         bell.notify_one();
-        courier.gauges[gauge].take(object, is_asked, (now, time), &courier.rules)
+        let gauge = &mut courier.gauges[gauge];
+        let changes = gauge.changes;
+        let must_ask = gauge.take_from(feed, (object, is_asked), (now, time), &courier.rules);
+        if gauge.changes != changes && gauge.point.signal.is_state() {
+            memory_bell.notify_one();
+        }
+        must_ask
     }
 
-    pub fn believes(&self, station: u16, address: u32, now: Instant) -> bool {
+    /// Whether it has a good value of this point from that link.
+    pub fn believes(&self, (feed, station): (Feed, u16), address: u32, now: Instant) -> bool {
         (self.inputs.get(&(station, address))).is_some_and(|&(area, gauge)| {
             let Area {
                 copies, courier, ..
             } = &self.areas[area];
-            (courier.gauges[gauge].reading(copies.time(now), &courier.rules)).is_ok()
+            let gauge = &courier.gauges[gauge];
+            gauge.feed == feed && gauge.reading(copies.time(now), &courier.rules).is_ok()
         })
+    }
+
+    /// Those of these stations of which the main link gives no point, or not one that has had a good value.
+    pub fn lacks(&self, stations: &[u16], now: Instant) -> HashSet<u16> {
+        let (mut barren, mut lacking) = (HashSet::from_iter(stations.iter().copied()), Vec::new());
+        for (&(station, address), &(area, gauge)) in &self.inputs {
+            if self.believes((Feed::Main, station), address, now) {
+                barren.remove(&station);
+            } else if self.areas[area].courier.gauges[gauge].last.is_some() {
+                lacking.push(station);
+            }
+        }
+        barren.extend(lacking.into_iter().filter(|it| stations.contains(it)));
+        barren
     }
 
     /// What was just taken may have waited since `since`.
@@ -314,9 +346,13 @@ impl Hub {
         }
     }
 
-    /// The link to these stations is down.
-    pub fn lose(&mut self, stations: &[u16]) {
+    /// That link to these stations is down.
+    pub fn lose(&mut self, feed: Feed, stations: &[u16]) {
         let gauges = self.areas.iter_mut().flat_map(|it| &mut it.courier.gauges);
-        (gauges.filter(|it| stations.contains(&it.point.station))).for_each(Gauge::lose);
+        let own = gauges.filter(|it| it.feed == feed && stations.contains(&it.point.station));
+        own.for_each(Gauge::lose);
+        if feed == Feed::Main {
+            self.lacking.retain(|it| !stations.contains(it));
+        }
     }
 }

@@ -16,6 +16,7 @@ mod former;
 mod gauge;
 mod hub;
 mod image;
+mod memory;
 mod outstation;
 mod points;
 mod poller;
@@ -31,6 +32,7 @@ mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -42,6 +44,7 @@ use tokio::task::JoinSet;
 pub use config::Config;
 use copies::Copies;
 use hub::{Hub, Shared};
+use memory::Memory;
 pub use points::Extra;
 use routes::Route;
 use setup::Setup;
@@ -84,8 +87,8 @@ async fn start(config: Arc<Config>, setup: Setup) -> Result<JoinSet<Infallible>>
         let count = routes.get(id).map_or(0, |it| it.copies());
         Copies::new(count, highest.get(id).copied().unwrap_or(0), clock)
     };
-    let name = own_name(&config)?;
-    let hub = Hub::share(&config, &name, &points, copies, clock)?;
+    let (name, points_file) = (place_of(&config.state)?, place_of(&config.points)?);
+    let hub = Hub::share(&config, [&name, &points_file], &points, copies, clock)?;
     former::drop_deleted_points(&mut hub.lock(), &*disk, &name);
 
     let address = config.address();
@@ -98,6 +101,16 @@ async fn start(config: Arc<Config>, setup: Setup) -> Result<JoinSet<Infallible>>
     }
 
     let mut tasks = attend_areas(&hub, &routes);
+    for (number, area) in hub.lock().areas.iter_mut().enumerate() {
+        let memory = Memory::load(&*disk, &area.id);
+        area.courier.recall(&memory, Instant::now());
+        tasks.spawn(areas::keep_memory(
+            hub.clone(),
+            number,
+            disk.clone(),
+            memory,
+        ));
+    }
     if let Some((pool, folder)) = pool {
         tasks.spawn(async move { pool.follow(&folder).await });
     }
@@ -127,12 +140,15 @@ async fn start(config: Arc<Config>, setup: Setup) -> Result<JoinSet<Infallible>>
     Ok(tasks)
 }
 
-/// No two gateways on one machine share a state folder.
-fn own_name(config: &Config) -> Result<String> {
+/// With its machine's name. No two gateways on one machine share a state folder, so that names a gateway.
+fn place_of(path: &Path) -> Result<String> {
     let machine = std::fs::read_to_string("/proc/sys/kernel/hostname");
     let machine = machine.context("this machine's name")?;
-    let folder = config.state.canonicalize()?;
-    Ok(format!("{}:{}", machine.trim(), folder.display()))
+    Ok(format!(
+        "{}:{}",
+        machine.trim(),
+        path.canonicalize()?.display()
+    ))
 }
 
 fn attend_areas(hub: &Shared, routes: &BTreeMap<String, Arc<Route>>) -> JoinSet<Infallible> {

@@ -1,10 +1,11 @@
 //! The controlling station, on one connection to a source.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
+use crate::gauge::Feed;
 use crate::hub::Shared;
 use crate::wire::Application;
 use crate::wire::asdu::{Asdu, Header, WHOLE_STATION, cause, kind};
@@ -42,8 +43,11 @@ pub struct Poller<'a> {
     asked: Option<(u16, Instant)>,
     /// How many rounds have begun since the last good value.
     rounds: u32,
-    /// Whether its source has another address.
+    /// Whether its source has an address that no link uses.
     pub has_spare: bool,
+    pub feed: Feed,
+    /// The stations of which it lacked some point when this round began. `None` before the first.
+    lacked: Option<HashSet<u16>>,
 }
 
 impl<'a> Poller<'a> {
@@ -60,6 +64,8 @@ impl<'a> Poller<'a> {
             asked: None,
             rounds: 0,
             has_spare: false,
+            feed: Feed::Main,
+            lacked: None,
         }
     }
 
@@ -70,6 +76,16 @@ impl<'a> Poller<'a> {
             self.stations.iter().for_each(|it| self.ask(*it, now));
         }
         self.next_look = now + LOOK;
+    }
+
+    /// Calls for the spare link, for the stations that have lacked something after two rounds running.
+    fn note_lacks(&mut self, now: Instant) {
+        let mut hub = self.hub.lock();
+        let lacks = self.lacked.as_ref().map(|_| hub.lacks(self.stations, now));
+        let lacks = lacks.unwrap_or_default();
+        hub.lacking.retain(|it| !self.stations.contains(it));
+        (hub.lacking).extend(self.lacked.iter().flat_map(|it| it.intersection(&lacks)));
+        self.lacked = Some(lacks);
     }
 
     fn ask(&mut self, station: u16, now: Instant) {
@@ -131,14 +147,15 @@ impl Application for Poller<'_> {
         let mut must_ask = kind == kind::INITIALISED;
         if !is_negative {
             let is_scan = is_asked || matches!(cause, cause::CYCLIC | cause::BACKGROUND);
-            let mut hub = self.hub.lock();
+            let (mut hub, from) = (self.hub.lock(), (self.feed, station));
             for object in message.objects()? {
-                must_ask |= hub.take(station, object, is_scan, now);
-                if hub.believes(station, object.address, now) {
+                must_ask |= hub.take(from, object, is_scan, now);
+                let is_taken = hub.believes(from, object.address, now);
+                if is_taken {
                     self.rounds = 0;
                 }
                 // It must not pass for later than what another gateway read meanwhile.
-                if let Some([since, _]) = self.pause {
+                if let Some([since, _]) = self.pause.filter(|_| is_taken) {
                     hub.backdate(station, object.address, since);
                 }
             }
@@ -154,10 +171,22 @@ impl Application for Poller<'_> {
             self.next_round = now + self.every;
             self.rounds = self.rounds.saturating_add(1);
             self.stations.iter().for_each(|it| self.ask_from(*it, now));
+            if self.has_spare && self.feed == Feed::Main {
+                self.note_lacks(now);
+            }
         }
         self.look(now);
         let mut hub = self.hub.lock();
-        (self.stations.iter().filter(|it| hub.wanted.remove(it))).for_each(|it| self.ask(*it, now));
+        for station in self.stations {
+            let is_wanted = match self.feed {
+                Feed::Main => hub.wanted.remove(station),
+                Feed::Spare => hub.wanted_of_spare.remove(station),
+            };
+            if is_wanted {
+                (hub.wanted_of_spare).extend((self.feed == Feed::Main).then_some(station));
+                self.ask(*station, now);
+            }
+        }
         drop(hub);
         self.finish(|it| now >= it.1);
         let is_due = |it: &(u16, Instant)| self.asked.is_none() && now >= it.1;
@@ -190,6 +219,6 @@ impl Application for Poller<'_> {
 
 impl Drop for Poller<'_> {
     fn drop(&mut self) {
-        self.hub.lock().lose(self.stations);
+        self.hub.lock().lose(self.feed, self.stations);
     }
 }

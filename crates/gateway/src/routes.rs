@@ -1,6 +1,8 @@
 //! The ways to one area's copies.
 
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -27,6 +29,7 @@ pub enum Route {
         pool: Arc<Peers>,
         area: String,
         places: Mutex<[Option<String>; POOLED_COPIES]>,
+        has_begun: AtomicBool,
     },
 }
 
@@ -48,6 +51,7 @@ impl Route {
             pool: pool.clone(),
             area: area.into(),
             places: Mutex::default(),
+            has_begun: AtomicBool::default(),
         }
     }
 
@@ -60,13 +64,22 @@ impl Route {
 
     /// The machine of that copy. While there is none, it calls `vacant` and waits.
     pub async fn locate(&self, copy: usize, vacant: impl FnOnce()) -> String {
-        let (pool, area, places) = match self {
+        let (pool, area, places, has_begun) = match self {
             Self::Fixed { .. } if copy == 0 => return "this machine".into(),
             Self::Fixed { peers, .. } => return peers[copy - 1].clone(),
-            Self::Pooled { pool, area, places } => (pool, area, places),
+            Self::Pooled {
+                pool,
+                area,
+                places,
+                has_begun,
+            } => (pool, area, places, has_begun),
         };
         let (mut views, mut vacant) = (pool.view.subscribe(), Some(vacant));
-        _ = views.wait_for(View::is_complete).await;
+        // At first any machine may have a later copy. One that is listed afterwards holds up no look.
+        if !has_begun.load(Relaxed) {
+            _ = views.wait_for(View::is_complete).await;
+            has_begun.store(true, Relaxed);
+        }
         loop {
             let machines = views.borrow_and_update().inlets(area);
             let machines = &machines[..machines.len().min(POOLED_COPIES)];
@@ -105,7 +118,9 @@ impl Route {
 
     async fn send(&self, copy: usize, request: &Request) -> Result<impl AsRef<[u8]>> {
         match self {
-            Self::Pooled { pool, area, places } => {
+            Self::Pooled {
+                pool, area, places, ..
+            } => {
                 let machine = lock(places)[copy].clone().context("it has gone")?;
                 let path = pool::routes::of_copy(area, pool::routes::GATEWAY);
                 pool.call(&machine, pool::http::post(&path, request.encode()))

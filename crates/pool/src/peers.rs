@@ -49,7 +49,7 @@ pub enum Lane {
 type Connection = Arc<tokio::sync::Mutex<Option<SendRequest<Body>>>>;
 
 pub struct Peers {
-    key: Option<Key>,
+    key: Mutex<Option<Key>>,
     pub(crate) settings: watch::Sender<Settings>,
     pub view: watch::Sender<View>,
     /// A machine answers its own calls.
@@ -60,7 +60,7 @@ pub struct Peers {
 impl Peers {
     pub(crate) fn new(key: Option<Key>, settings: Settings, view: View) -> Arc<Self> {
         Arc::new(Self {
-            key,
+            key: key.into(),
             settings: watch::Sender::new(settings),
             view: watch::Sender::new(view),
             own_routes: OnceLock::new(),
@@ -79,13 +79,22 @@ impl Peers {
         ))
     }
 
-    /// Keeps such a program's view up to date, as machines come and go.
+    /// Keeps such a program's view up to date, as machines come and go and the key is changed.
     pub async fn follow(self: &Arc<Self>, folder: &Path) -> Infallible {
         let keep_reading = async {
             loop {
                 sleep(READ_SETTINGS_EVERY).await;
-                if let Ok(Some(settings)) = Settings::read(folder) {
+                // A disk that hangs must not stop the program's one thread.
+                let folder = folder.to_owned();
+                let read = move || (Settings::read(&folder), Key::read(&folder));
+                let Ok((settings, key)) = tokio::task::spawn_blocking(read).await else {
+                    continue;
+                };
+                if let Ok(Some(settings)) = settings {
                     self.take_settings(settings);
+                }
+                if let Ok(key) = key {
+                    *self.key.lock().expect("no holder panics") = Some(key);
                 }
             }
         };
@@ -97,7 +106,11 @@ impl Peers {
 
     /// Whether it has a pool's settings and key.
     pub(crate) fn is_pool(&self) -> bool {
-        self.key.is_some()
+        self.key().is_some()
+    }
+
+    fn key(&self) -> Option<Key> {
+        self.key.lock().expect("no holder panics").clone()
     }
 
     pub(crate) fn take_settings(&self, new: Settings) {
@@ -209,7 +222,7 @@ impl Peers {
 
     async fn connect(&self, machine: &str) -> Result<SendRequest<Body>> {
         let address = self.settings.borrow().machines.get(machine).cloned();
-        let (address, key) = (address.zip(self.key.as_ref())).context("it is not in the pool")?;
+        let (address, key) = (address.zip(self.key())).context("it is not in the pool")?;
         let stream = async { key.connect(dial(&address, DOOR).await?).await };
         let stream = (timeout(SILENCE, stream).await.ok()).context("it doesn't answer")??;
         let handshake = hyper::client::conn::http2::Builder::new(TokioExecutor::new())

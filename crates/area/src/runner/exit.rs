@@ -43,6 +43,7 @@ fn withdraw(config: &Config, has_named: bool, cause: &str) -> Option<Alarm> {
         !has_named && RealDisk::open(&config.state).is_ok_and(|it| journal.is_foreign(&it));
     let alarm = Orders::hold(hold.cycle, hold.start, false).alarm(format!("{STOPPED}: {cause}"));
     Writing::of_hold(hold, is_disowned).carry_out(folder);
+    outputs::sync(folder);
     Some(alarm)
 }
 

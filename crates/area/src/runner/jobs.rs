@@ -197,7 +197,7 @@ impl StationRunner {
         let outputs_timestamp =
             (self.outputs_timestamp.as_ref()).filter(|_| writing.changes.contains(&true));
         outputs_timestamp.inspect(|it| it.remove());
-        let clock = writing.clock;
+        let (clock, is_correction) = (writing.clock, writing.is_correction);
         let (written, now) = (writing.carry_out(&self.outputs), self.now());
         if let Some((outputs_timestamp, clock)) = outputs_timestamp.zip(clock) {
             // Without it, the next stop only counts as a gap.
@@ -209,6 +209,11 @@ impl StationRunner {
         }
         self.written.send_replace(());
         self.post.send(Event::Written(written, now.steady));
+        // No reader and no later writing waits for it.
+        drop(is_stopped);
+        if is_correction {
+            station::outputs::sync(&self.outputs);
+        }
     }
 
     /// It blocks. The turn lasts until the claim is dropped, or lapses.
@@ -231,7 +236,7 @@ impl StationRunner {
             let Switch {
                 tie, feeder, at, ..
             } = &sending.switch;
-            let came = self.first_had(&sending.switch).await;
+            let came = self.first_had(&sending.switch).await.or(sending.shown);
             tracing::info!(tie, feeder, %at, ?came, "passing on a switch");
             client
                 .switch_unless(&self.area, tie, feeder, (Some(*at), came), is_void)

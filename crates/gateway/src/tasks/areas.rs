@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::Failure;
 use crate::copies::{LEASE, Sight};
 use crate::hub::Shared;
+use crate::memory::Memory;
 use crate::routes::Route;
 
 const RETRY: Duration = Duration::from_millis(250);
@@ -21,6 +22,8 @@ const SETTLING: Duration = Duration::from_millis(100);
 const TICK: Duration = Duration::from_secs(1);
 /// A delivery waits for the area's disk.
 const DELIVERY: Duration = Duration::from_secs(10);
+/// A point's move is saved at once, and whatever else is new this often.
+const SAVE_EVERY: Duration = Duration::from_secs(5);
 const HIGHEST: Format = Format {
     name: "gateway-incarnations",
     version: 1,
@@ -55,6 +58,7 @@ pub async fn watch(hub: Shared, area: usize, route: Arc<Route>, copy: usize) -> 
                 copy,
                 picture,
                 asked,
+                mandate: outlook.mandate.map(|it| it.map(|ago| sent - ago)),
             })
         });
         let highest = see(sight.as_ref().ok().cloned());
@@ -105,7 +109,42 @@ pub async fn deliver(hub: Shared, area: usize, route: Arc<Route>) -> Infallible 
         // A late delivery's doubt runs from now.
         hub.review(area, now);
         hub.areas[area].courier.sign(parcel, receipt, now);
+        hub.areas[area].memory_bell.notify_one();
         hub.review(area, now);
+    }
+}
+
+/// Nothing waits for it, so a disk that fails or hangs keeps no news from the area.
+pub async fn keep_memory(
+    hub: Shared,
+    area: usize,
+    disk: Arc<dyn Disk>,
+    mut saved: Memory,
+) -> Infallible {
+    let (id, bell) = {
+        let own = &hub.lock().areas[area];
+        (own.id.clone(), own.memory_bell.clone())
+    };
+    let (mut due, mut failure) = (Instant::now(), Failure::default());
+    loop {
+        _ = timeout(SAVE_EVERY, bell.notified()).await;
+        let (memory, now) = (
+            hub.lock().areas[area].memory(Instant::now()),
+            Instant::now(),
+        );
+        if memory == saved || now < due && !memory.has_moved_from(&saved) {
+            continue;
+        }
+        let own = id.clone();
+        let save = move |disk: &dyn Disk| memory.save(disk, &own).map(|()| memory);
+        match disk::offload(&disk, save).await {
+            Ok(memory) => (saved, due, failure) = (memory, now + SAVE_EVERY, Failure::default()),
+            Err(error) => {
+                if let Some(cause) = failure.news(&error.into()) {
+                    tracing::error!(area = id, "its points can't be saved: {cause}");
+                }
+            }
+        }
     }
 }
 

@@ -3,6 +3,7 @@ use jiff::tz::TimeZone;
 use station::telecontrol::{PointReading, Readings, Receipt};
 
 use super::*;
+use crate::gauge::Feed;
 use crate::poller::Poller;
 use crate::wire::asdu::{Asdu, Object, Value, quality};
 use crate::wire::tests::bytes;
@@ -24,7 +25,9 @@ impl Rig {
     }
 
     fn report(&self, object: Object) -> bool {
-        self.hub.lock().take(1, object, false, self.now)
+        self.hub
+            .lock()
+            .take((Feed::Main, 1), object, false, self.now)
     }
 
     fn set(&self, address: u32, value: Value) {
@@ -74,7 +77,9 @@ impl Rig {
     }
 
     fn answer(&self, object: Object) -> bool {
-        self.hub.lock().take(1, object, true, self.now)
+        self.hub
+            .lock()
+            .take((Feed::Main, 1), object, true, self.now)
     }
 }
 
@@ -267,7 +272,7 @@ fn every_state_is_repeated_with_whether_it_is_still_believed() {
     assert_eq!(rig.states_after(10), "1 0? -");
     rig.set(7, CLOSED);
     rig.set(8, OPEN);
-    rig.hub.lock().lose(&[1]);
+    rig.hub.lock().lose(Feed::Main, &[1]);
     assert_eq!(rig.states_after(0), "1? 1? 1?");
     assert_eq!(rig.states_after(9), "");
     assert_eq!(rig.states_after(1), "1? 1? 1?");

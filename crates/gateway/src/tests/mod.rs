@@ -51,7 +51,7 @@ impl Rig {
         let points = Points::parse("", text.as_bytes()).unwrap();
         let origin = (Instant::now(), "2027-06-01T12:00:00Z".parse().unwrap());
         let copies = |_: &str| Copies::new(2, 0, origin);
-        let hub = Hub::share(&Config::default(), "g", &points, copies, origin).unwrap();
+        let hub = Hub::share(&Config::default(), ["g"; 2], &points, copies, origin).unwrap();
         let rig = Self {
             hub,
             origin,
@@ -72,6 +72,7 @@ impl Rig {
             copy,
             picture,
             asked,
+            mandate: None,
         });
         let mut hub = self.hub.lock();
         hub.areas[0].copies.see(copy, sight, self.now);

@@ -109,6 +109,7 @@ fn nothing_is_followed_below_a_saved_incarnation_or_before_each_copy_was_tried()
                 copy: 0,
                 picture,
                 asked: rig.origin,
+                mandate: None,
             }),
             rig.now,
         );

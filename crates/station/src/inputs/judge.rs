@@ -14,8 +14,8 @@ use super::review_list::{First, ReviewList, Verdict, revision};
 use super::ties::Switches;
 use super::whole::Whole;
 use super::{
-    AGEING, CHARGE, Current, FIXED_NAMES, FORECAST, Horizon, InForce, Inputs, METER, TIE_SWITCHES,
-    Used, succession,
+    AGEING, CHARGE, Current, FIXED_NAMES, FORECAST, Horizon, InForce, Inputs, LISTS, METER,
+    TIE_SWITCHES, Used, succession,
 };
 use crate::clock::{Now, Sighting};
 
@@ -167,7 +167,8 @@ impl Judge {
         let is_current =
             |id: &Id, it: &Sighting| all.get(id).is_some_and(|own| own.arrived == it.delivered);
         self.sightings.retain(|id, it| is_current(id, it));
-        for (id, document) in all.iter().filter(|it| AGEING.contains(&&*it.0.name.file)) {
+        let is_dated = |file: &str| AGEING.contains(&file) || LISTS.contains(&file);
+        for (id, document) in all.iter().filter(|it| is_dated(&it.0.name.file)) {
             if !self.sightings.contains_key(id) {
                 let sighting = review.horizon.clock.sighting(document.arrived, review.now);
                 self.sightings.insert((*id).clone(), sighting);
@@ -267,6 +268,7 @@ impl Judge {
             charges: self.charges.clone(),
             switches: self.switches.rows(&self.ties),
             sightings: sightings.into(),
+            list_sightings: LISTS.map(|it| (it, review_list.sightings_of(it))).into(),
             awaits_verdicts: false,
             is_provisional: self.is_provisional(),
             forecasts,
@@ -330,6 +332,10 @@ impl Judge {
                     _ => continue,
                 };
                 if !self.is_passed(review_list, document) {
+                    let cause = match *file {
+                        TIE_SWITCHES => self.switches.with_cure(cause, document, &self.ties),
+                        _ => cause,
+                    };
                     refused.insert((*file).into(), cause);
                 }
             }

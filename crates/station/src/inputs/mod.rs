@@ -49,6 +49,8 @@ pub const OUTAGES: &str = "outages.csv";
 pub const TIE_SWITCHES: &str = "ties.csv";
 /// After one of these is refused, the last good one is still roughly true until it ages.
 pub const AGEING: [&str; 3] = [FORECAST, METER, CHARGE];
+/// Their rows are set against points, by when they came.
+const LISTS: [&str; 2] = [SWITCHING, OUTAGES];
 /// Every input but the network, whose name is in the settings.
 pub const FIXED_NAMES: [&str; 8] = [
     AreaFiles::SETTINGS,
@@ -116,6 +118,8 @@ pub struct InForce {
     pub switches: Vec<(Revision, Switch)>,
     /// Of each file that can grow too old. It is as old as the youngest of these.
     pub sightings: BTreeMap<&'static str, Vec<Sighting>>,
+    /// Of each of the two lists, every document that is held and not refused, in rising revision.
+    pub list_sightings: BTreeMap<&'static str, Vec<(Revision, Sighting)>>,
     /// Whether there may be documents that no active copy has judged.
     pub awaits_verdicts: bool,
     /// Whether some are plain files, which may yet be mended in place.

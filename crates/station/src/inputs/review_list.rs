@@ -126,6 +126,13 @@ impl<'a> ReviewList<'a> {
         self.verdicts.insert(document.id.clone(), verdict);
     }
 
+    /// Of those that aren't refused.
+    pub fn sightings_of(&self, file: &str) -> Vec<(Revision, Sighting)> {
+        let is_sound = |it: &&Document| !matches!(self.verdict(it), Some(Verdict::Refused(_)));
+        let all = self.of(file).filter(is_sound);
+        all.map(|it| (revision(it), self.sighting(it))).collect()
+    }
+
     /// This process's first look at it.
     pub fn sighting(&self, document: &Document) -> Sighting {
         let known = self.sightings.get(&document.id).copied();

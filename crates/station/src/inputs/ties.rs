@@ -1,6 +1,6 @@
 //! `ties.csv`. For each tie the highest revision with such a row stands.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use agent::Tie;
@@ -66,6 +66,26 @@ fn is_among(ties: &[Tie], id: &str) -> bool {
     ties.iter().any(|it| it.tie == id)
 }
 
+/// The ties that a file names, valid or not. `None` if some row may be about any of them.
+fn named(bytes: &[u8], ties: &[Tie]) -> Option<BTreeSet<String>> {
+    if let Ok(table) = Table::parse(TIE_SWITCHES, bytes, &COLUMNS) {
+        let cells = table.rows().map(|it| it.text("tie"));
+        return (cells.map(|it| is_among(ties, it).then(|| it.into()))).collect();
+    }
+    let (text, mut named) = (String::from_utf8_lossy(bytes), BTreeSet::new());
+    let lines = text.split(['\r', '\n']).filter(|it| !it.trim().is_empty());
+    for (place, line) in lines.enumerate() {
+        let cells = line
+            .split([',', ';', '\t'])
+            .map(|it| it.trim().trim_matches('"'));
+        let own = Vec::from_iter(cells.filter(|it| is_among(ties, it)));
+        // The first may be a header.
+        (place == 0 || !own.is_empty()).then_some(())?;
+        named.extend(own.into_iter().map(String::from));
+    }
+    (!named.is_empty()).then_some(named)
+}
+
 /// The accepted documents.
 #[derive(Clone, Default)]
 pub struct Switches(BTreeMap<Id, Arc<[Switch]>>);
@@ -100,15 +120,33 @@ impl Switches {
         }
     }
 
-    /// Whether higher revisions have a row for each tie that it names. An invalid one may have had news
+    /// Whether higher revisions have a row for each tie that it may be about. An invalid one may have had news
     /// of those, which a file about another tie doesn't make up for.
     pub fn is_passed(&self, document: &Document, ties: &[Tie]) -> bool {
-        let higher = || (self.0.iter()).filter(|it| it.0.name.revision > revision(document));
-        let table = Table::parse(TIE_SWITCHES, &document.bytes, &["tie"]);
-        let named = table.iter().flat_map(Table::rows).map(|it| it.text("tie"));
-        let mut named = named.filter(|id| is_among(ties, id));
-        higher().next().is_some()
-            && named.all(|id| higher().any(|(_, rows)| rows.iter().any(|it| it.tie == id)))
+        self.higher(document).next().is_some() && self.awaited(document, ties).is_empty()
+    }
+
+    fn higher(&self, document: &Document) -> impl Iterator<Item = &Arc<[Switch]>> {
+        let higher = (self.0.iter()).filter(|it| it.0.name.revision > revision(document));
+        higher.map(|it| it.1)
+    }
+
+    /// The ties that it may be about, and that no higher revision has a row for.
+    fn awaited<'a>(&self, document: &Document, ties: &'a [Tie]) -> Vec<&'a str> {
+        let named = named(&document.bytes, ties);
+        let has_row =
+            |id: &str| (self.higher(document)).any(|all| all.iter().any(|it| it.tie == id));
+        let all = ties.iter().map(|it| &*it.tie);
+        all.filter(|id| named.as_ref().is_none_or(|it| it.contains(*id)) && !has_row(id))
+            .collect()
+    }
+
+    /// Says which ties are awaited, where the file doesn't.
+    pub fn with_cure(&self, cause: String, document: &Document, ties: &[Tie]) -> String {
+        match self.awaited(document, ties).join(", ") {
+            all if all.is_empty() || named(&document.bytes, ties).is_some() => cause,
+            all => format!("{cause}. It may be about any tie, so deliver a row for each of {all}"),
+        }
     }
 
     pub fn rows(&self, ties: &[Tie]) -> Vec<(Revision, Switch)> {
@@ -118,9 +156,16 @@ impl Switches {
         known.map(|it| (it.0, it.1.clone())).collect()
     }
 
-    /// Those of which a row stands, and the highest.
+    /// Those of which a row stands, and the highest. Also those with a tie's latest date, which a higher one may retract.
     pub fn used(&self) -> impl Iterator<Item = &Id> {
-        let rows = (self.0.iter()).flat_map(|(id, rows)| rows.iter().map(move |it| (&it.tie, id)));
-        (BTreeMap::from_iter(rows).into_values()).chain(self.0.keys().next_back())
+        let rows = (self.0.iter()).flat_map(|(id, rows)| rows.iter().map(move |it| (it, id)));
+        let mut rows = Vec::from_iter(rows);
+        let last_of_each = |rows: &[(&Switch, _)]| {
+            let last = BTreeMap::from_iter(rows.iter().map(|(it, id)| (&it.tie, *id)));
+            Vec::from_iter(last.into_values())
+        };
+        let standing = last_of_each(&rows);
+        rows.sort_by_key(|it| it.0.at);
+        (standing.into_iter().chain(last_of_each(&rows))).chain(self.0.keys().next_back())
     }
 }

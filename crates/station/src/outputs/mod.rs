@@ -268,8 +268,8 @@ pub fn rounded(output: Complex) -> [f64; 2] {
     [output.re, output.im].map(|it| (it * 1e9).round() / 1e9 + 0.0)
 }
 
-/// A file that takes its name once it is whole. It is not synced: an area that starts writes its
-/// outputs afresh.
+/// A file that takes its name once it is whole. It isn't synced first, since a slow disk must hold up no
+/// withdrawal.
 pub struct Draft {
     own: PathBuf,
     target: PathBuf,
@@ -318,6 +318,18 @@ fn or_remove(written: io::Result<()>, folder: &Path, names: &[&str]) -> io::Resu
             fs::remove_file(folder.join(name)).ok();
         }
     })
+}
+
+/// Makes the files last through a power cut as they are now. The names go first, since a blank file means hold. It blocks.
+pub fn sync(folder: &Path) {
+    for name in ["", RUNNING, NOW, SETPOINTS, WRITER, DEVICES, JSON] {
+        match File::open(folder.join(name)).and_then(|it| it.sync_all()) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                return tracing::warn!(%error, "a power cut may bring back outputs that were replaced");
+            }
+            _ => {}
+        }
+    }
 }
 
 fn has_rows(folder: &Path, name: &str) -> bool {

@@ -12,6 +12,8 @@ pub struct Writing {
     /// Whether `running.csv` and `now.csv` must change. One that has gone is written anyway.
     pub changes: [bool; 2],
     pub day: Option<DayFiles>,
+    /// Whether it replaces rows that could otherwise be followed, so that they must not come back after a power cut.
+    pub is_correction: bool,
     /// The incarnation that the files are to name, and whether that is news.
     pub writer: Option<(u64, bool)>,
     /// A copy with a foreign record names none. Its disk may be a clone, or the registry may use that number again.
@@ -43,6 +45,7 @@ impl Writing {
             outputs: vec![hold.into()],
             changes: [true; 2],
             day: Some(DayFiles::First),
+            is_correction: true,
             writer: None,
             is_disowned,
             clock: None,

@@ -14,7 +14,7 @@ const MOST_GATEWAYS: usize = 16;
 pub struct Carriers {
     incarnation: u64,
     changes: u64,
-    /// The digests of their names and layouts, and of marks for gateways that run beside them. Oldest first.
+    /// The digests of their names, and of their points files' places. Oldest first.
     gateways: Vec<Digest>,
 }
 

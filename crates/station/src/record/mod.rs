@@ -45,6 +45,7 @@ use super::clock::Clock;
 use super::inputs::Switch;
 use super::inputs::figures::Figures;
 use super::outputs::PeriodRows;
+use super::state::Citation;
 use super::telecontrol::Points;
 
 /// By tie: its last revision, when the area first heard of that, and its feeder.
@@ -105,6 +106,8 @@ pub struct Record {
     pub samples: Samples,
     /// What the writer last heard from the registry, and its clock. Only its own machine has this.
     pub heard: Option<Arc<(Setting, Clock)>>,
+    /// What its note cited, for a start that doesn't reach the registry.
+    pub cited: Vec<Citation>,
     /// Only its own machine has these, too.
     pub arrivals: Arc<Arrivals>,
     /// Whether another machine may run as the writer, or have run since: the record was copied or shipped
@@ -149,7 +152,7 @@ pub enum Entry {
     Active(Timestamp),
     Heard(Option<Arc<(Setting, Clock)>>),
     Refusals(Refusals),
-    /// Forgets all but its own switches and arrivals. Another copy's record follows.
+    /// Forgets all but its points, own switches and arrivals. Another copy's record follows.
     Afresh,
     Foreign(bool),
     Marks(retired::Marks),
@@ -170,13 +173,17 @@ pub enum Entry {
     MeterSamples(Arc<MeterRows>, Timestamp),
     ChargeSamples(Arc<ChargeSamples>),
     Arrivals(Arc<Arrivals>),
+    Cited(Vec<Citation>),
 }
 
 impl Entry {
     /// Whether it is true only of the machine that made it.
     pub fn is_local(&self) -> bool {
         use Entry::*;
-        matches!(self, Heard(_) | Foreign(_) | OwnSwitches(_) | Arrivals(_))
+        matches!(
+            self,
+            Heard(_) | Cited(_) | Foreign(_) | OwnSwitches(_) | Arrivals(_)
+        )
     }
 }
 
@@ -204,6 +211,7 @@ impl Default for Record {
             refusals: Refusals::new(),
             samples: Samples::default(),
             heard: None,
+            cited: Vec::new(),
             arrivals: Arc::default(),
             is_foreign: false,
             own_switches: Vec::new(),
@@ -251,6 +259,7 @@ impl Record {
             Entry::Control(control) => self.control = Some(control),
             Entry::Quota(start, used) => self.quota = (start, used),
             Entry::Heard(heard) => self.heard = heard,
+            Entry::Cited(cited) => self.cited = cited,
             Entry::Arrivals(arrivals) => self.arrivals = arrivals,
             Entry::Refusals(refusals) => self.refusals = refusals,
             Entry::FileGauges(gauges) => self.gauges = Arc::new(gauges.into()),
@@ -260,7 +269,7 @@ impl Record {
             Entry::Afresh => {
                 let old = std::mem::take(self);
                 self.own_switches = old.own_switches;
-                self.arrivals = old.arrivals;
+                (self.arrivals, self.points) = (old.arrivals, old.points);
                 self.is_foreign = true;
             }
             Entry::OwnSwitches(switches) => self.own_switches = switches,
@@ -296,6 +305,7 @@ impl Record {
             Entry::Mistimed(self.mistimed_until),
             Entry::Gauges(self.gauges.clone()),
             Entry::Refusals(self.refusals.clone()),
+            Entry::Cited(self.cited.clone()),
             Entry::Heard(self.heard.clone()),
             Entry::Arrivals(self.arrivals.clone()),
             Entry::OwnSwitches(self.own_switches.clone()),

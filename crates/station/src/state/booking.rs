@@ -199,6 +199,9 @@ impl State {
     /// Notes that no other copy had taken over when the registry was `asked`.
     pub(super) fn confirm(&mut self, incarnation: u64, asked: Duration) {
         let is_own = self.role.is_confirmed && incarnation == self.record.writer;
+        if let Some(mandate) = self.role.mandate.as_mut().filter(|_| is_own) {
+            mandate.confirmed = Some(asked);
+        }
         if is_own && self.is_booking() && self.horizon.clock.is_sure(self.now) {
             self.note(Entry::Active(self.time_at(asked)));
         }

@@ -3,11 +3,10 @@
 //! That begins once a gateway has had a master, and lasts until it runs without outputs, whatever becomes of this
 //! process. Many gateways only bring readings, to a plant that follows the files.
 //!
-//! A gateway that has moved has another name, and is known by its layout. A second one may have the same layout, so
-//! none that has been seen to run beside a carrier of outputs passes for it.
+//! Only the gateway that carried the outputs can say so, and it is known by its machine and its state folder or
+//! points file. One elsewhere with the same rows may be a second that only brings readings.
 
 use std::cmp::Ordering;
-use std::collections::HashMap;
 use std::time::Duration;
 
 use grid::PERIOD;
@@ -19,8 +18,6 @@ use crate::telecontrol::Masters;
 
 /// A gateway that hasn't looked for this long has no valid outputs.
 const SILENCE: Duration = Duration::from_secs(3);
-/// A stopped gateway's last look may come this long after its successor's first.
-const OVERLAP: Duration = Duration::from_secs(1);
 /// Each booking may cost a summary, so a gap grows by this much at a time.
 const STRIDE: Duration = Duration::from_mins(1);
 
@@ -29,10 +26,6 @@ pub struct Contact {
     linked_at: Duration,
     /// When a master was last heard, likewise.
     heard_at: Option<Duration>,
-    /// When a gateway with outputs last looked.
-    carried_at: Duration,
-    /// When each gateway first looked that has a carrier's layout, another name and no outputs.
-    lookalikes: HashMap<String, Duration>,
 }
 
 impl State {
@@ -42,7 +35,8 @@ impl State {
         }
         if !masters.has_outputs {
             // The others may be gone for good. One that has had a master says so again.
-            if self.record.carriers.has(&masters.gateway) || self.is_a_moved_carrier(&masters) {
+            let carriers = &self.record.carriers;
+            if carriers.has(&masters.gateway) || carriers.has(&masters.points_file) {
                 if let Some(lost) = self.record.control.filter(|it| it.is_lost) {
                     self.book_loss(lost.settled_until, false);
                 }
@@ -57,8 +51,7 @@ impl State {
             return;
         }
         self.add_to_carriers(&masters.gateway);
-        self.add_to_carriers(&masters.layout);
-        self.contact().carried_at = now;
+        self.add_to_carriers(&masters.points_file);
         let Some(heard_at) = heard_at else {
             return;
         };
@@ -71,22 +64,6 @@ impl State {
             contact.heard_at = Some(heard_at);
             self.note_control(self.time_at(heard_at), false);
         }
-    }
-
-    fn is_a_moved_carrier(&mut self, masters: &Masters) -> bool {
-        let (carriers, now) = (&self.record.carriers, self.now.steady);
-        let as_bystander = format!("beside {}", masters.gateway);
-        if !carriers.has(&masters.layout) || carriers.has(&as_bystander) {
-            return false;
-        }
-        let contact = self.contact();
-        let since = *(contact.lookalikes.entry(masters.gateway.clone())).or_insert(now);
-        let carried_at = contact.carried_at;
-        if carried_at > since + OVERLAP {
-            self.add_to_carriers(&as_bystander);
-            return false;
-        }
-        now > carried_at + SILENCE
     }
 
     fn add_to_carriers(&mut self, name: &str) {
@@ -131,8 +108,6 @@ impl State {
             // Some gateway may have one, and is given time to say so.
             linked_at: self.now.steady,
             heard_at: None,
-            carried_at: self.now.steady,
-            lookalikes: HashMap::new(),
         })
     }
 

@@ -14,7 +14,7 @@ use crate::inputs::{Current, Horizon, Switch};
 use crate::outputs::{Draft, Output, Writing, Written};
 use crate::record::{Entry, Orders, Proved, Record};
 use crate::search::{Checked, Decision, Search};
-use crate::telecontrol::{Masters, Switchgear};
+use crate::telecontrol::{Masters, Points, Switchgear};
 use crate::{Alarm, Urgency};
 
 pub enum Event {
@@ -70,6 +70,8 @@ pub enum Event {
     Unused(&'static str, Option<String>),
     Quota(Timestamp, u64),
     Points(Arc<Switchgear>),
+    /// The standby's, since it has had later states.
+    OthersPoints(Arc<Points>),
     Masters(Masters),
 }
 

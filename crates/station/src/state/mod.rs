@@ -19,7 +19,9 @@ mod outlook;
 mod output_writer;
 mod overlaps;
 mod pins;
+mod point_moves;
 mod point_overlay;
+mod point_rows;
 mod report;
 mod role;
 mod samples;
@@ -44,7 +46,7 @@ pub use contradiction::drift_mva;
 pub use execution::PATIENCE;
 pub use homes::Homes;
 pub use messages::{Command, Event, Job};
-pub use note::Note;
+pub use note::{Citation, Note};
 pub use note_check::NoteCitations;
 pub use report::Report;
 pub use switches::Sending;
@@ -55,6 +57,7 @@ use super::outputs::{Output, PeriodRows};
 use super::past::Past;
 use super::record::{Arrivals, Entry, Record};
 use super::search::Checked;
+use super::telecontrol::Mandate;
 use crate::Config;
 
 /// How often ages are checked, a failed write or call is tried again, and the record notes the time.
@@ -127,6 +130,8 @@ pub struct State {
     output_writer: output_writer::OutputWriter,
     switching: switches::Switching,
     point_overlay: point_overlay::PointOverlay,
+    point_moves: point_moves::PointMoves,
+    row_dates: point_rows::RowDates,
     /// Why each file that was accepted is still not acted on.
     unused: BTreeMap<&'static str, String>,
     report: Report,
@@ -164,7 +169,7 @@ impl State {
                 .first()
                 .expect("a first review gives one")
                 .clone(),
-            note_check: note_check::NoteCheck::default(),
+            note_check: note_check::NoteCheck::of(&start.record),
             edited_ties: Vec::new(),
             restated_at: now.steady,
             are_fresh: [true; 3],
@@ -186,6 +191,8 @@ impl State {
             output_writer: output_writer::OutputWriter::default(),
             switching: switches::Switching::of(&start.record),
             point_overlay: point_overlay::PointOverlay::default(),
+            point_moves: point_moves::PointMoves::default(),
+            row_dates: point_rows::RowDates::new(now.steady),
             unused: BTreeMap::new(),
             report: Report::default(),
             record: start.record,
@@ -324,6 +331,7 @@ impl State {
             Event::Quota(start, used) => self.note(Entry::Quota(start, used)),
             Event::Masters(masters) => self.take_masters(masters),
             Event::Points(told) => self.take_points(&told),
+            Event::OthersPoints(points) => self.take_others_points(&points),
         }
     }
 
@@ -387,6 +395,10 @@ impl State {
         self.take_setting(setting);
         let is_first = !std::mem::replace(&mut self.role.is_confirmed, true);
         if is_first {
+            self.role.mandate = Some(Mandate {
+                claimed: self.now.steady,
+                confirmed: None,
+            });
             self.queue_own_switches();
             let was_mirrored = take(&mut self.role.was_mirrored);
             if is_live && lacks_proof && !was_mirrored {

@@ -11,16 +11,16 @@ use serde::{Deserialize, Serialize};
 use summary::Digest;
 
 use crate::record::Carriers;
-use crate::telecontrol::LastMove;
+use crate::telecontrol::{LastMove, NotedMove};
 
 /// No note of an earlier release begins so.
-const FORMAT: &[u8] = b"note 2\n";
+const FORMAT: &[u8] = b"note 3\n";
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Note {
     /// By file, and then in rising revision. Only a forecast has more than one.
     cited: Vec<Citation>,
-    pub points: Option<LastMove>,
+    pub points: Option<NotedMove>,
     pub carriers: Carriers,
     /// Only in a pool. The station leaves these to its runner.
     pub homes: Option<super::Homes>,
@@ -116,6 +116,10 @@ impl Note {
         &self.cited
     }
 
+    pub fn last_move(&self) -> Option<LastMove> {
+        self.points.as_ref().map(|it| it.last)
+    }
+
     pub fn highest(&self, file: &str) -> Option<Revision> {
         let last = self.cited.iter().rfind(|it| it.file == file);
         last.map(|it| it.revision)
@@ -133,7 +137,7 @@ impl Note {
     /// Views may come out of order, or from a registry that was restored, so it forgets nothing.
     pub fn hear(&mut self, other: Self) {
         other.cited.into_iter().for_each(|it| self.cite(it));
-        self.points = self.points.max(other.points);
+        self.points = self.points.take().max(other.points);
         self.carriers = other.carriers.max(self.carriers.clone());
     }
 

@@ -13,6 +13,7 @@ use planted::Bug;
 use super::State;
 use super::note::{Citation, Note};
 use crate::inputs::{Current, FIXED_NAMES, Inputs};
+use crate::record::{Entry, Record};
 
 #[derive(Default)]
 pub struct NoteCheck {
@@ -27,6 +28,14 @@ pub struct NoteCheck {
 }
 
 impl NoteCheck {
+    /// A start may go on without the registry, on a folder that has been put back.
+    pub fn of(record: &Record) -> Self {
+        let mut own = Self::default();
+        let cited = record.cited.iter().filter(|_| !record.is_foreign);
+        cited.for_each(|it| own.note.cite(it.clone()));
+        own
+    }
+
     pub fn hear(&mut self, note: Note) {
         self.note.hear(note);
         self.reviewed = None;
@@ -130,8 +139,13 @@ impl State {
         }
     }
 
+    /// A lone copy's verdicts stand, though the registry has yet to confirm it.
+    fn may_cite(&self) -> bool {
+        self.role.is_confirmed || !self.role.is_paired && self.heard.is_some()
+    }
+
     pub(super) fn review_note(&mut self) {
-        let (start, is_active) = (self.first_open_period(), self.role.is_confirmed);
+        let (start, is_active) = (self.first_open_period(), self.may_cite());
         let is_reviewed = self.note_check.reviewed.as_ref().is_some_and(|it| {
             Arc::ptr_eq(&it.0, &self.revision) && (it.1, it.2) == (start, is_active)
         });
@@ -147,9 +161,14 @@ impl State {
         if self.note_check.lacking != before {
             self.change();
         }
+        let cited = self.note_check.note.cited();
+        if is_active && cited != self.record.cited {
+            self.note(Entry::Cited(cited.into()));
+        }
     }
 
     fn compare_with_note(&mut self, inputs: &Inputs, start: Timestamp) {
+        let may_cite = self.may_cite() && !self.revision.is_provisional;
         let (used, NoteCheck { note, lacking, .. }) = (&self.revision.used, &mut self.note_check);
         let ids = || used.iter().map(|it| &it.id);
         let Some(network) = ids().find(|it| it.name.file == inputs.network_file) else {
@@ -167,7 +186,7 @@ impl State {
                 && !Bug::NoteUnheeded.is_planted()
         };
         *lacking = note.cited().iter().filter(is_lacking).cloned().collect();
-        if !self.role.is_confirmed || self.revision.is_provisional {
+        if !may_cite {
             return;
         }
         if Bug::NoteFalls.is_planted() {

@@ -88,6 +88,20 @@ impl OutputWriter {
         ]
     }
 
+    /// Whether these take back rows that the files have had. A period that is over needs no taking back.
+    fn is_corrected_by(&self, outputs: &[Arc<Output>], has_day: bool) -> bool {
+        let (first, newest) = (&outputs[0], &outputs[outputs.len() - 1]);
+        let is_replaced = |old: &Arc<Output>| {
+            old.start >= first.start
+                && !old.outputs.is_empty()
+                && !outputs.iter().any(|it| is_like(it, old))
+        };
+        let is_redrafted = |old: &Day| old.0.cycle == newest.cycle || newest.outputs.is_empty();
+        self.tried.iter().any(is_replaced)
+            || self.stuck.iter().flatten().any(is_replaced)
+            || has_day && self.day.iter().any(is_redrafted)
+    }
+
     /// A disk that hangs never fails a write. Returns whether less is now known of the files.
     fn watch_writing(&mut self, wanted: &[Arc<Output>], now: Duration) -> bool {
         let changes = self.changes(wanted);
@@ -262,6 +276,8 @@ impl State {
             let after = day
                 .as_ref()
                 .map(|it| (newest.clone(), matches!(it, DayFiles::Drafted(_))));
+            let is_correction = output_writer.is_corrected_by(&outputs, day.is_some())
+                || output_writer.are_own.contains(&false) && !self.steering.found.is_empty();
             output_writer.writing = Some(UnderWay {
                 outputs: outputs.clone(),
                 day: after,
@@ -279,6 +295,7 @@ impl State {
                 outputs,
                 changes,
                 day,
+                is_correction: is_correction && is_live,
                 writer: writer.map(|it| (it, is_renamed)),
                 is_disowned: self.record.is_foreign,
                 clock: Some(self.horizon.clock).filter(|it| is_live && it.is_told()),

@@ -1,7 +1,8 @@
 //! Lays the gateways' points over the operator's files, which they never change.
 //!
 //! A point that a gateway vouches for outranks any row. One that none does keeps its last good state,
-//! until a row about the same thing is new since then. If they differ in an unknown order, the area holds.
+//! until a row about the same thing is new since then. If they differ in an unknown order, the area holds. It
+//! also holds once that state has lapsed, as a reading does.
 //!
 //! So it does if a silent gateway's point is unused by another, and the network depends on it. That
 //! is how a death looks, after which the state counts, and also a move, after which the files do.
@@ -13,10 +14,11 @@ use std::time::Duration;
 use grid::{Elements, Identity, Reference};
 
 use super::State;
-use crate::inputs::{Current, InForce, Inputs, OUTAGES, SWITCHING};
+use super::point_rows::list_of;
+use crate::inputs::{Current, InForce, Inputs};
 use crate::record::Entry;
 use crate::status::PointStates;
-use crate::telecontrol::{LastMove, Point, PointId, PointKind, Points, Receipt, Row, Switchgear};
+use crate::telecontrol::{NOT_ACTIVE, Point, PointId, PointKind, Points, Receipt, Row, Switchgear};
 
 /// Listed with the refused files while a point leaves the network in doubt.
 pub const POINTS: &str = "points";
@@ -27,42 +29,39 @@ const VOUCHED_FOR: Duration = Duration::from_secs(30);
 pub struct PointOverlay {
     /// The revision in force, as the files alone make it.
     files: Option<Current>,
-    /// When its rows last changed, and when this copy last compared them with the points.
-    changed_at: Duration,
-    compared_at: Option<Duration>,
     /// Its devices' ids, and those devices whose id is an index.
     devices: OnceLock<(BTreeSet<String>, Elements)>,
     /// The points that were last laid over that, and what came of it.
     laid: Arc<Points>,
-    outcome: Outcome,
+    pub(super) outcome: Outcome,
     /// By gateway: when it last spoke, and the points that it believed.
     heard: BTreeMap<String, (Duration, BTreeSet<PointId>)>,
-    /// How many entries the record had once it had the last move.
-    noted: u64,
-    /// A move that the last process on this machine knew of, and that the record lacked at the start.
-    forgotten: Option<LastMove>,
     pub(super) masters: Option<super::masters::Contact>,
 }
 
 #[derive(Default, PartialEq)]
-struct Outcome {
+pub(super) struct Outcome {
     branches: BTreeMap<usize, bool>,
     outages: BTreeSet<String>,
     in_force: PointStates,
     /// The points that differ from a row, in an unknown order.
-    disputed: BTreeSet<PointId>,
+    pub disputed: BTreeSet<PointId>,
+    /// Those whose states count, and are too old.
+    pub lapsed: BTreeSet<PointId>,
     /// The orphans that the network no longer depends on.
     replaced: BTreeSet<PointId>,
     /// Why some point leaves the network unknown.
     doubt: Option<String>,
+    /// The same, for its age alone.
+    lapse: Option<String>,
 }
 
 /// What a point is about.
-struct Subject {
+pub(super) struct Subject {
     branch: Option<usize>,
     identity: Option<Identity>,
     /// As [`Point::row`], but now.
-    row: Option<bool>,
+    pub row: Option<bool>,
 }
 
 impl State {
@@ -73,25 +72,30 @@ impl State {
         self.date_rows();
         self.take_device_points(told);
         let believed = told.points.iter().filter(|it| it.is_believed);
-        let believed = believed.map(|it| it.id.clone()).collect();
-        (self.point_overlay.heard).insert(told.gateway.clone(), (self.now.steady, believed));
+        let word = (self.now.steady, believed.map(|it| it.id.clone()).collect());
+        let former = self.point_overlay.heard.insert(told.gateway.clone(), word);
+        self.note_vouched(former.into_iter().flat_map(|it| it.1));
         let mut points = Points::clone(&self.record.points);
         let moved = points.take(told, self.time());
-        let is_up_to_date = match self.missed_move() {
-            Some(missed) => points.are_confirmed(told, missed, self.time()),
-            None => !moved.is_empty(),
-        };
+        let missed = self.missed_move();
+        let is_made_up = missed.is_some_and(|it| points.are_confirmed(told, it, self.time()));
         points.disown(told);
-        let are_others = self.record.points.read() != points.read()
-            || self.record.points.count_unused() != points.count_unused();
-        if is_up_to_date || are_others && self.missed_move().is_none() {
-            points.note_move(self.record.writer, self.time(), self.note_check.note.points);
+        let before = &self.record.points;
+        let are_others =
+            before.read() != points.read() || before.all_unused() != points.all_unused();
+        if is_made_up || missed.is_none() && (are_others || !moved.is_empty()) {
+            self.date_move(&mut points);
         }
+        self.keep_points(points, &moved);
+    }
+
+    /// Those that have `moved` are each with whether it was known.
+    pub(super) fn keep_points(&mut self, mut points: Points, moved: &[(PointId, bool)]) {
         if let Some(inputs) = self.filed() {
             for (id, point) in &mut points.states {
                 let subject = self.subject(inputs, id, point.meant.as_ref()).ok();
                 if !self.record.points.states.contains_key(id) {
-                    let by = self.time_at(self.point_overlay.changed_at);
+                    let by = self.time_at(self.row_dates.changed_at);
                     let is_on = subject.as_ref().and_then(|it| it.row);
                     point.row = Row::between(is_on, jiff::Timestamp::MIN, by);
                     point.row.is_inherited = true;
@@ -107,38 +111,12 @@ impl State {
                 || id.kind != PointKind::Tie && it.row.is_on == Some(!it.state.is_on)
         });
         self.note_points(points);
-        for (id, was_known) in &moved {
+        for (id, was_known) in moved {
             if id.kind == PointKind::Tie {
                 self.take_tie_move(&id.name, *was_known);
             }
-            self.point_overlay.noted = self.saving.noted;
+            self.point_moves.entries = self.saving.noted;
         }
-    }
-
-    /// Notes each row that has changed. One that a start finds came after all that the record has.
-    fn date_rows(&mut self) {
-        let Some(inputs) = self.filed().filter(|_| self.heard.is_some()) else {
-            return;
-        };
-        let mut points = Points::clone(&self.record.points);
-        let compared = self.point_overlay.compared_at.map(|it| self.time_at(it));
-        for (id, point) in &mut points.states {
-            if let Ok(subject) = self.subject(inputs, id, point.meant.as_ref())
-                && subject.row != point.row.is_on
-            {
-                let confirmed = point.state.confirmed;
-                let after = compared.map_or(confirmed, |it| it.max(confirmed));
-                let by = self.time().max(after + Duration::from_nanos(1));
-                // A state holds until its source says otherwise, so it may have outlasted such a row.
-                let says_in = subject.row == Some(id.kind != PointKind::Outage);
-                point.row = match says_in && self.is_vouched_for(id) {
-                    true => Row::between(subject.row, jiff::Timestamp::MIN, by),
-                    false => Row::between(subject.row, after, by),
-                };
-            }
-        }
-        self.point_overlay.compared_at = Some(self.now.steady);
-        self.note_points(points);
     }
 
     fn forget_replaced(&mut self) {
@@ -150,12 +128,12 @@ impl State {
         let mut points = Points::clone(&self.record.points);
         points.states.retain(|id, _| !replaced.contains(id));
         if self.missed_move().is_none() {
-            points.note_move(self.record.writer, self.time(), self.note_check.note.points);
+            self.date_move(&mut points);
         }
         self.note_points(points);
     }
 
-    fn note_points(&mut self, points: Points) {
+    pub(super) fn note_points(&mut self, points: Points) {
         if points != *self.record.points {
             self.note(Entry::Points(points.into()));
         }
@@ -163,38 +141,17 @@ impl State {
 
     /// The revision that these files make with the points.
     pub(super) fn lay_points(&mut self, files: Current) -> Current {
-        match self.point_overlay.files.clone() {
-            Some(_) if Arc::ptr_eq(&files, &self.revision) => return self.overlaid(),
-            Some(before) if !self.is_mirror() => {
-                let is_delivered = |id: &PointId| {
-                    let name = match id.kind {
-                        PointKind::Breaker => SWITCHING,
-                        PointKind::Outage => OUTAGES,
-                        PointKind::Tie => return false,
-                    };
-                    files.files.get(name) != before.files.get(name)
-                };
-                let mut points = Points::clone(&self.record.points);
-                (points.states).retain(|id, it| !it.gateways.is_empty() || !is_delivered(id));
-                for (id, point) in points.states.iter_mut().filter(|it| is_delivered(it.0)) {
-                    let (row, now) = (&mut point.row, self.time());
-                    let says_out = row.is_on == Some(id.kind == PointKind::Outage);
-                    if self.point_overlay.outcome.disputed.contains(id) {
-                        *row = Row::between(row.is_on, now, now);
-                    } else if std::mem::take(&mut row.is_inherited) && says_out {
-                        row.may_be_of(now);
-                    }
-                }
-                self.note_points(points);
-            }
-            _ => {}
+        let before = self.point_overlay.files.clone();
+        if before.is_some() && Arc::ptr_eq(&files, &self.revision) {
+            return self.overlaid();
         }
+        self.take_lists(before.as_deref(), &files);
         if self.filed().map(|it| it.files) != files.value.as_ref().ok().map(|it| it.files) {
             self.point_overlay.devices.take();
         }
         let rows = |it: &Inputs| (it.branches.clone(), it.outages.clone());
         if self.filed().map(rows) != files.value.as_deref().ok().map(rows) {
-            self.point_overlay.changed_at = self.now.steady;
+            self.row_dates.changed_at = self.now.steady;
         }
         self.point_overlay.files = Some(files);
         self.date_rows();
@@ -208,11 +165,11 @@ impl State {
             self.date_rows();
         }
         self.forget_replaced();
-        let (overlay, now) = (&mut self.point_overlay, self.now.steady);
-        let noted = &mut self.note_check.note.points;
-        *noted = self.record.points.last_move.max(*noted);
-        *noted = (overlay.forgotten.and_then(|it| it.after(*noted))).or(*noted);
-        overlay.heard.retain(|_, it| now < it.0 + VOUCHED_FOR);
+        self.review_noted_move();
+        let (heard, now) = (&mut self.point_overlay.heard, self.now.steady);
+        let silent = Vec::from_iter(heard.extract_if(.., |_, it| now >= it.0 + VOUCHED_FOR));
+        self.note_vouched(silent.into_iter().flat_map(|(_, word)| word.1));
+        let overlay = &mut self.point_overlay;
         let before = std::mem::replace(&mut overlay.laid, self.record.points.clone());
         if !Arc::ptr_eq(&before, &overlay.laid) {
             self.horizon.points = overlay.laid.read().into_iter().cloned().collect();
@@ -237,7 +194,7 @@ impl State {
     }
 
     pub(super) fn check_points(&self) -> Result<(), String> {
-        if let Some(time) = self.missed_move().map(|it| it.at) {
+        if let Some(time) = self.missed_move().map(|it| it.last.at) {
             return Err(format!(
                 "this copy lacks a point's move of {time:.0}. Run its gateway until every point has had a \
                  good state, or once with the others' `used` at 0"
@@ -245,39 +202,16 @@ impl State {
         }
         self.check_device_points()?;
         let doubt = self.point_overlay.outcome.doubt.clone();
-        doubt.or_else(|| self.unsaved_move()).map_or(Ok(()), Err)
-    }
-
-    pub fn recall_move(&mut self, last: Option<LastMove>) {
-        self.point_overlay.forgotten = last.and_then(|it| it.after(self.record.points.last_move));
-        let noted = &mut self.note_check.note.points;
-        *noted = self.point_overlay.forgotten.max(*noted);
-    }
-
-    pub fn noted_move(&self) -> Option<LastMove> {
-        self.note_check.note.points
-    }
-
-    /// The registry's last move of a point, if the record lacks that.
-    fn missed_move(&self) -> Option<LastMove> {
-        let last = self.note_check.note.points?;
-        let points = &self.record.points;
-        (Some(last) > points.last_move && (last.count + points.read().len() > 0)).then_some(last)
-    }
-
-    /// A restart would go back to the network before it.
-    fn unsaved_move(&self) -> Option<String> {
-        let cause = self.saving.failure.as_ref()?;
-        (self.saving.saved < self.point_overlay.noted)
-            .then(|| format!("a point's new state can't be saved: {cause}"))
+        let lapse = || self.point_overlay.outcome.lapse.clone();
+        (doubt.or_else(lapse).or_else(|| self.unsaved_move())).map_or(Ok(()), Err)
     }
 
     /// `None` until what a gateway has told is saved, or can't be.
     pub fn receipt(&self, told: &Switchgear) -> Option<Receipt> {
         if self.heard.is_none() {
-            return Some(Err("this copy doesn't run the area".into()));
+            return Some(Err(NOT_ACTIVE.into()));
         }
-        if self.saving.saved < self.point_overlay.noted {
+        if self.saving.saved < self.point_moves.entries {
             return self.unsaved_move().map(Err);
         }
         let passed_over = told.points.iter().filter_map(|it| {
@@ -309,7 +243,24 @@ impl State {
         row.is_some() && (is_later || row != point.row.is_on) && !self.is_vouched_for(id)
     }
 
-    fn filed(&self) -> Option<&Inputs> {
+    /// Whether nothing has borne its state out for too long. A date in the future is from before the time
+    /// was set back, so it may be that old.
+    pub(super) fn has_lapsed(&self, id: &PointId, point: &Point) -> bool {
+        let age = self.time().duration_since(point.state.confirmed).abs();
+        age.as_secs_f64() > self.config.max_age.meter_s as f64
+            && !point.gateways.is_empty()
+            && !self.is_vouched_for(id)
+    }
+
+    pub(super) fn lapse_of(&self, id: &PointId, file: &str) -> String {
+        format!(
+            "{id} has had no good state for over {} s. Make it valid, or deliver {file} with the true \
+             state of {:?}",
+            self.config.max_age.meter_s, id.name
+        )
+    }
+
+    pub(super) fn filed(&self) -> Option<&Inputs> {
         self.point_overlay.files.as_ref()?.value.as_deref().ok()
     }
 
@@ -407,6 +358,8 @@ impl State {
     ) -> Outcome {
         let mut outcome = Outcome::default();
         let (mut closed, mut out) = (BTreeMap::new(), BTreeMap::new());
+        // The lapsed points with their branches, and what is off whatever their states are.
+        let (mut lapsed, mut off) = (Vec::new(), BTreeSet::new());
         for (id, point) in points {
             let subject = match self.subject(inputs, id, point.meant.as_ref()) {
                 Ok(subject) if !self.gives_way(id, point, subject.row) => subject,
@@ -414,8 +367,10 @@ impl State {
                 Ok(Subject { branch, row, .. }) => {
                     if let (Some(branch), Some(false)) = (branch, row) {
                         closed.insert(branch, false);
+                        off.insert(Ok(branch));
                     } else if id.kind == PointKind::Outage {
                         out.insert(id.name.clone(), true);
+                        off.insert(Err(&id.name));
                     }
                     continue;
                 }
@@ -426,11 +381,21 @@ impl State {
                 }
                 _ => continue,
             };
-            let is_on = point.state.is_on;
+            let (is_on, thing) = (point.state.is_on, subject.branch.ok_or(&id.name));
+            let is_row_later = point.row.is_later_than(point.state.confirmed);
+            match (id.kind, self.has_lapsed(id, point)) {
+                (PointKind::Tie, _) => {}
+                // No row can say that a device is in service, so a later list without one does.
+                (PointKind::Outage, true) if is_row_later == Some(true) => continue,
+                (_, true) => lapsed.push((id, thing)),
+                (kind, false) => {
+                    off.extend((is_on == (kind == PointKind::Outage)).then_some(thing))
+                }
+            }
             if id.kind != PointKind::Tie
                 && subject.row == Some(!is_on)
                 && !self.is_vouched_for(id)
-                && point.row.is_later_than(point.state.confirmed).is_none()
+                && is_row_later.is_none()
             {
                 outcome.disputed.insert(id.clone());
                 outcome.doubt.get_or_insert(format!(
@@ -451,6 +416,9 @@ impl State {
                 *closed.entry(branch).or_insert(true) &= is_on;
             }
         }
+        let unknown = lapsed.iter().find(|it| !off.contains(&it.1));
+        outcome.lapse = unknown.map(|(id, _)| self.lapse_of(id, list_of(id)));
+        outcome.lapsed = lapsed.into_iter().map(|it| it.0.clone()).collect();
         outcome.branches = inputs.branches.clone().into_iter().chain(closed).collect();
         let listed = inputs.outages.iter().filter(|it| !out.contains_key(*it));
         let read = out.iter().filter(|it| *it.1).map(|it| it.0);
@@ -458,7 +426,7 @@ impl State {
         outcome
     }
 
-    fn subject(
+    pub(super) fn subject(
         &self,
         inputs: &Inputs,
         id: &PointId,

@@ -10,6 +10,7 @@ use super::{State, booking, stores};
 use crate::clock::TOLERANCE;
 use crate::inputs::Switch;
 use crate::record::{Entry, Orders, Record};
+use crate::telecontrol::Mandate;
 
 /// How long a start waits for the registry, before it goes by what its record has heard.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
@@ -24,6 +25,8 @@ pub struct Role {
     pub was_mirrored: bool,
     /// Whether the registry has made this copy the active one.
     pub is_confirmed: bool,
+    /// When it did, and last bore that out, by the boot clock.
+    pub mandate: Option<Mandate<Duration>>,
     /// When to stop waiting for that.
     pub resume_at: Option<Duration>,
     /// Whether the other copy may have had switches of which this one knows nothing.
@@ -80,6 +83,11 @@ impl State {
         self.heard.as_ref().map(|it| it.incarnation)
     }
 
+    /// Its times count back from `then`.
+    pub fn mandate(&self, then: Duration) -> Option<Mandate<Duration>> {
+        Some(self.role.mandate?.map(|it| then.saturating_sub(it)))
+    }
+
     /// As [`Record::is_foreign`].
     pub fn is_foreign(&self) -> bool {
         self.record.is_foreign
@@ -95,10 +103,12 @@ impl State {
             // Its own config may have a new tie before the other's does.
             let mut added = self.record.added_ties.clone();
             added.retain(|tie| self.config.ties.iter().any(|it| it.tie == *tie));
-            let shared = entries.into_iter().filter(|it| !it.is_local());
-            for entry in shared {
-                if let Entry::Switches(queue) = &entry {
-                    self.drop_own_switches(queue);
+            let is_whole = matches!(entries.first(), Some(Entry::Afresh));
+            for mut entry in entries.into_iter().filter(|it| !it.is_local()) {
+                match &mut entry {
+                    Entry::Switches(queue) => self.drop_own_switches(queue),
+                    Entry::Points(points) => *points = self.mirrored_points(points, is_whole),
+                    _ => {}
                 }
                 self.note(entry);
             }
@@ -126,7 +136,7 @@ impl State {
         if self.role.standby.replace(cause).is_none() {
             self.role.may_lack_switches |= self.role.is_paired && self.role.is_confirmed;
             (self.role.is_confirmed, self.role.resume_at) = (false, None);
-            (self.heard, self.failed) = (None, None);
+            (self.heard, self.failed, self.role.mandate) = (None, None, None);
             self.unused.clear();
             self.steering.let_go(self.now.steady);
             self.note(Entry::Foreign(true));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use agent::Setting;
 use documents::Revision;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use protocol::Error;
 
 use super::{Job, State};
@@ -57,6 +57,8 @@ pub struct Sending {
     pub switch: Switch,
     /// Whether it may be left from before a long stop, in which another copy ran.
     may_be_old: bool,
+    /// When a point last showed it, if one does.
+    pub shown: Option<Timestamp>,
 }
 
 impl Sending {
@@ -70,6 +72,17 @@ impl Sending {
 }
 
 impl Switch {
+    /// Whether the tie's feeder rests on `area`'s report of this, and on no later one and nobody else's.
+    fn is_only_word(&self, area: &str, tie: &ledger::Tie) -> bool {
+        let last_run = tie.spells.iter().rev();
+        let mut last_run = last_run
+            .take_while(|it| it.feeder == self.feeder)
+            .peekable();
+        !tie.disputed
+            && last_run.peek().is_some_and(|it| it.dated == Some(self.at))
+            && last_run.all(|it| it.reporter.as_deref() == Some(area))
+    }
+
     /// Whether `area` has reported one of those that came `later`, and it is dated later too.
     pub fn is_overtaken(&self, later: &[Self], area: &str, tie: &ledger::Tie) -> bool {
         let mut later = later
@@ -134,12 +147,36 @@ impl State {
         }
     }
 
+    /// A standing row may take back a later switch that only this area has reported. The registry would pass
+    /// over it as one that it knows, so it goes with a date just after its own. That disputes the tie, since it
+    /// is either a correction or an old file under a new number, and the neighbour must not count on either.
+    fn report_retractions(&mut self) {
+        let settled = self.heard.as_ref().filter(|it| !self.awaits_switch(it));
+        let (Some(setting), Ok(inputs)) = (settled, &self.revision.value) else {
+            return;
+        };
+        let retractions = setting.ties.iter().filter_map(|(name, tie)| {
+            let rows = self.revision.switches.iter().map(|it| &it.1);
+            let mut rows = rows.filter(|it| it.tie == *name);
+            let standing = rows.next_back()?;
+            let at = standing.at + SignedDuration::from_millis(1);
+            let retracted = rows.filter(|it| it.at > at && it.feeder != standing.feeder);
+            let retracted = retracted.max_by_key(|it| it.at)?;
+            (retracted.is_only_word(&inputs.area.settings.id, tie)).then(|| Switch {
+                at,
+                ..standing.clone()
+            })
+        });
+        self.queue_switches(Vec::from_iter(retractions));
+    }
+
     /// Each tie's switches go in order. One that is refused holds up no other tie.
     pub(super) fn pass_on_switches(&mut self, is_tick: bool) {
         if self.is_waiting() {
             return self.switching.refused.clear();
         }
         self.claim_ties();
+        self.report_retractions();
         let (own, queue) = (&mut self.switching, &self.record.switches);
         own.refused.values_mut().for_each(|it| it.1 &= !is_tick);
         let due = queue
@@ -149,7 +186,11 @@ impl State {
         if let Some(switch) = next.filter(|_| own.sending.is_none()).cloned() {
             own.sending = Some(switch.clone());
             let may_be_old = switch.is_receipt || self.role.is_paired && !self.role.is_confirmed;
-            self.order(Job::Switch(Sending { switch, may_be_old }));
+            self.order(Job::Switch(Sending {
+                shown: self.last_shown(&switch),
+                switch,
+                may_be_old,
+            }));
         }
     }
 

@@ -4,28 +4,37 @@
 //! the registry has another feeder than the points allow, the area's input isn't trusted.
 
 use agent::Setting;
+use ledger::Tie;
 
 use super::State;
 use crate::inputs::{Switch, TIE_SWITCHES};
-use crate::telecontrol::{PointKind, PointState};
+use crate::telecontrol::{Point, PointId, PointKind, PointState};
 
 impl State {
     fn own_id(&self) -> Option<&String> {
         Some(&self.revision.value.as_ref().ok()?.area.settings.id)
     }
 
+    /// Those of its points that no later switch has replaced.
+    fn tie_points<'a>(
+        &'a self,
+        name: &'a str,
+        setting: &'a Setting,
+    ) -> impl Iterator<Item = (&'a PointId, &'a Point)> {
+        let tie = setting.ties.get(name).zip(self.own_id());
+        self.record.points.states.iter().filter(move |(id, point)| {
+            // A switch's own date counts where it has one, since it may reach the registry late.
+            let gives_way = |(tie, own): (&Tie, _)| match setting.is_live {
+                true => !self.is_vouched_for(id) && point.state.confirmed < tie.switched_at,
+                false => self.gives_way(id, point, Some(&tie.feeder == own)),
+            };
+            (id.kind, &*id.name) == (PointKind::Tie, name) && !tie.is_none_or(gives_way)
+        })
+    }
+
     /// It is on if all of its points are. With whether a gateway vouches for them all.
     pub(super) fn tie_state(&self, name: &str, setting: &Setting) -> Option<(PointState, bool)> {
-        let tie = setting.ties.get(name)?;
-        let row = Some(tie.feeder == *self.own_id()?);
-        let points = self.record.points.states.iter().filter(|(id, point)| {
-            // A switch's own date counts where it has one, since it may reach the registry late.
-            let gives_way = match setting.is_live {
-                true => !self.is_vouched_for(id) && point.state.confirmed < tie.switched_at,
-                false => self.gives_way(id, point, row),
-            };
-            (id.kind, &*id.name) == (PointKind::Tie, name) && !gives_way
-        });
+        let points = self.tie_points(name, setting);
         let states = points.map(|(id, point)| (point.state, self.is_vouched_for(id)));
         states.reduce(|one, other| {
             let state = PointState {
@@ -83,10 +92,25 @@ impl State {
         self.queue_switches(Vec::from_iter(claims));
     }
 
-    /// How the points contradict the feeders in `setting`, if they do.
+    /// When a source last showed a closing that is being reported. No document says when that came.
+    pub(super) fn last_shown(&self, switch: &Switch) -> Option<jiff::Timestamp> {
+        let setting = self.heard.as_ref().filter(|it| it.is_live)?;
+        let is_own = |id: &PointId| (id.kind, &id.name) == (PointKind::Tie, &switch.tie);
+        let points = self.record.points.states.iter().filter(|it| is_own(it.0));
+        let shown = points.map(|(_, it)| it.state.is_on.then_some(it.state.confirmed));
+        let is_closing =
+            setting.ties.contains_key(&switch.tie) && switch.feeder == *self.own_id()?;
+        shown.min()?.filter(|it| is_closing && *it >= switch.at)
+    }
+
+    /// How the points contradict the feeders in `setting`, or why they leave one unknown.
     pub(super) fn contradiction(&self, setting: &Setting) -> Option<String> {
         setting.ties.iter().find_map(|(name, tie)| {
             let (own, (state, _)) = (self.own_id()?, self.tie_state(name, setting)?);
+            let mut points = self.tie_points(name, setting);
+            if let Some((id, _)) = points.find(|it| self.has_lapsed(it.0, it.1)) {
+                return Some(self.lapse_of(id, TIE_SWITCHES));
+            }
             let word = if state.is_on { "on" } else { "off" };
             (state.is_on != (tie.feeder == *own)).then(|| {
                 format!(

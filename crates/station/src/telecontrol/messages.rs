@@ -37,8 +37,9 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Masters {
     pub gateway: String,
-    /// A digest of its port and its rows for this area, used or not. It outlasts a move, as its name doesn't.
-    pub layout: String,
+    /// Its machine and its points file. That outlasts a new state folder, as its name doesn't.
+    #[serde(rename = "layout")]
+    pub points_file: String,
     /// Whether it uses any of this area's setpoints or outputs.
     pub has_outputs: bool,
     /// Whether a master gets them: one is connected, and the gateway withholds none.
@@ -92,9 +93,12 @@ pub struct DevicePoint {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PointReading {
     pub id: PointId,
-    /// The last good state that this process has had, and whether its source still stands by it.
+    /// The last good state that the gateway has had, and whether its source still stands by it.
     pub last: Option<PointState>,
     pub is_believed: bool,
+    /// Whether that is from its disk, which may be behind what it has told before.
+    #[serde(default)]
+    pub is_recalled: bool,
 }
 
 /// This and the next two are also stored in the area's journal, where no field can be added.
@@ -148,13 +152,37 @@ impl fmt::Display for PointId {
 /// Why each reading that names nothing was passed over, or why none was taken.
 pub type Receipt = Result<Vec<String>, String>;
 
+/// The refusal that says nothing against the readings, which the active copy may well take.
+pub const NOT_ACTIVE: &str = "this copy doesn't run the area";
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Outlook {
     /// When the request came, by the area's clock.
     pub asked_at: Timestamp,
+    /// `None` unless the registry has made this process the active copy.
+    #[serde(default)]
+    pub mandate: Option<Mandate<Duration>>,
     pub digest: Digest,
     /// Left out if it is the one that was seen.
     pub picture: Option<Picture>,
+}
+
+/// When the registry is known to have had a process as the active copy. An area sends how long ago that was.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Mandate<T> {
+    /// When its claim's answer came, which may have been held up.
+    pub claimed: T,
+    /// When it last put a question that showed it still to be active.
+    pub confirmed: Option<T>,
+}
+
+impl<T> Mandate<T> {
+    pub fn map<U>(self, change: impl Fn(T) -> U) -> Mandate<U> {
+        Mandate {
+            claimed: change(self.claimed),
+            confirmed: self.confirmed.map(change),
+        }
+    }
 }
 
 /// All that one copy has to tell a control room.

@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use summary::Digest;
 
-use super::{PointId, PointState, Row, Switchgear};
+use super::{LastMove, PointId, PointState, Row, Switchgear};
 
 /// A gateway's time is ahead of the area's by no more than this, unless that has been set back.
-const MOST_AHEAD: SignedDuration = SignedDuration::from_secs(5);
+pub(super) const MOST_AHEAD: SignedDuration = SignedDuration::from_secs(5);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Points {
@@ -18,29 +17,6 @@ pub struct Points {
     pub unused: BTreeMap<String, Vec<PointId>>,
     /// The last move up to which none was missed.
     pub last_move: Option<LastMove>,
-}
-
-/// The registry notes it, so a copy knows that its states are old, whatever its disk says.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LastMove {
-    /// It goes first, since a copy that was cut off can see a later move and miss its successor's.
-    incarnation: u64,
-    pub at: Timestamp,
-    /// How many points were then read, and which.
-    pub count: usize,
-    ids: Digest,
-    unused: usize,
-}
-
-impl LastMove {
-    /// This move, if it came after the other, numbered in that one's history. A restore uses
-    /// incarnations again, so only the times can be compared.
-    pub fn after(self, other: Option<Self>) -> Option<Self> {
-        other.is_none_or(|it| it.at < self.at).then_some(Self {
-            incarnation: other.map_or(0, |it| it.incarnation),
-            ..self
-        })
-    }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -83,7 +59,7 @@ impl Points {
             // One gateway's words come in order, whatever the clock has done between them.
             let is_later = |it: &PointState| {
                 it.confirmed > point.state.confirmed
-                    || point.bringer == told.gateway
+                    || point.bringer == told.gateway && !reading.is_recalled
                     || reading.is_believed && point.state.confirmed > now + MOST_AHEAD
             };
             if let Some(state) = reading.last.filter(is_later) {
@@ -102,34 +78,39 @@ impl Points {
         read.map(|it| it.0).collect()
     }
 
-    pub fn count_unused(&self) -> usize {
-        BTreeSet::from_iter(self.unused.values().flatten()).len()
+    fn is_unused(&self, id: &PointId) -> bool {
+        self.unused.values().any(|it| it.contains(id))
     }
 
-    /// The last move must rise though the clock is set back.
-    pub fn note_move(&mut self, incarnation: u64, now: Timestamp, noted: Option<LastMove>) {
-        let last = self.last_move.max(noted);
-        self.last_move = Some(LastMove {
-            incarnation: last.map_or(incarnation, |it| incarnation.max(it.incarnation)),
-            at: last.map_or(now, |it| now.max(it.at + SignedDuration::from_nanos(1))),
-            count: self.read().len(),
-            ids: digest(&self.read()),
-            unused: self.count_unused(),
-        });
+    /// Those that some gateway leaves unused.
+    pub fn all_unused(&self) -> BTreeSet<&PointId> {
+        self.unused.values().flatten().collect()
     }
 
-    /// Whether the sources have sent every point of a missed move since. If the points files have changed,
-    /// as many must be accounted for, and all of this gateway's.
-    pub fn are_confirmed(&self, told: &Switchgear, missed: LastMove, now: Timestamp) -> bool {
-        let is_confirmed = |id: &PointId| {
-            let is_believed = || told.points.iter().any(|it| it.id == *id && it.is_believed);
-            (self.states.get(id)).is_some_and(|it| it.state.confirmed >= missed.at)
-                || missed.at > now + MOST_AHEAD && is_believed()
-        };
-        let confirmed = Vec::from_iter(self.read().into_iter().filter(|it| is_confirmed(it)));
-        digest(&confirmed) == missed.ids
-            || confirmed.len() + self.count_unused().saturating_sub(missed.unused) >= missed.count
-                && told.points.iter().all(|it| is_confirmed(&it.id))
+    /// Takes the states that the area's other copy has had later. Returns them as [`Self::take`] does, or
+    /// `None` if it has had none.
+    pub fn merge(&mut self, other: &Self, now: Timestamp) -> Option<Vec<(PointId, bool)>> {
+        let mut moved = None::<Vec<_>>;
+        // A state from the future is from before the time was set back.
+        let sound = |it: &(_, &Point)| it.1.state.confirmed <= now + MOST_AHEAD;
+        for (id, theirs) in other.states.iter().filter(sound) {
+            let confirmed = theirs.state.confirmed;
+            let Some(own) = self.states.get_mut(id) else {
+                let may_be_dropped = self.last_move.is_some_and(|it| it.at >= confirmed);
+                let is_dropped = theirs.gateways.is_empty() || may_be_dropped && self.is_unused(id);
+                if !is_dropped {
+                    self.states.insert(id.clone(), theirs.clone());
+                    moved.get_or_insert_default().push((id.clone(), false));
+                }
+                continue;
+            };
+            if confirmed > own.state.confirmed {
+                let has_moved = own.state.is_on != theirs.state.is_on;
+                (moved.get_or_insert_default()).extend(has_moved.then(|| (id.clone(), true)));
+                (own.state, own.bringer) = (theirs.state, theirs.bringer.clone());
+            }
+        }
+        moved
     }
 
     /// Takes a gateway's names off the points that it no longer has. It never takes another's off,
@@ -151,10 +132,6 @@ impl Points {
             }
         }
     }
-}
-
-fn digest(ids: &[&PointId]) -> Digest {
-    Digest::of(&postcard::to_stdvec(ids).expect("it is plain data"))
 }
 
 impl Point {
@@ -198,6 +175,7 @@ fn a_point_outlasts_its_gateway_though_another_left_it_unused_before_it_had_a_st
             confirmed: now,
         }),
         is_believed: true,
+        is_recalled: false,
     };
     let reader = told("reader", vec![open], vec![]);
     let other = told("other", vec![], vec![id.clone()]);

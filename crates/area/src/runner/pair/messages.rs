@@ -112,6 +112,8 @@ pub struct Receipt {
     pub is_in_touch: bool,
     /// As [`station::state::State::own_switches`].
     pub switches: Vec<Switch>,
+    /// As [`station::state::State::points_ahead`].
+    pub points: Option<Arc<station::telecontrol::Points>>,
     /// How many its meter's log has.
     pub readings: usize,
 }

@@ -175,11 +175,12 @@ impl StationRunner {
         self.post
             .send(Event::Mirrored(afresh.chain(update.entries).collect()));
         (*last, *lock(&pair.updated_at)) = (update.number, Some(self.now().steady));
-        let switches = self.step(|it| it.own_switches());
+        let (switches, points) = self.step(|it| (it.own_switches(), it.points_ahead()));
         self.check_updates(pair);
         Ok(Receipt {
             is_in_touch: pair.has_answer_within(ALARM_AFTER),
             switches,
+            points,
             readings: self.meter_log.count(),
         })
     }

@@ -217,12 +217,18 @@ impl StationRunner {
                 pair.update((incarnation, count), is_whole).await
             };
             let Some(Receipt {
-                switches, readings, ..
+                switches,
+                points,
+                readings,
+                ..
             }) = pair.attempt(RECORD, update).await
             else {
                 is_whole = true;
                 continue;
             };
+            if let Some(points) = points {
+                self.post.send(Event::OthersPoints(points));
+            }
             if !switches.is_empty() {
                 self.post.send(Event::OthersSwitches(switches));
             }

@@ -143,7 +143,8 @@ impl StationRunner {
     /// It blocks while files are being replaced, so outputs that can't be withdrawn aren't vouched for.
     fn outlook(&self, came: Duration, seen: Option<Digest>) -> Outlook {
         let is_stopped = *lock(&self.is_stopped);
-        let (asked_at, mut picture) = self.step(|state| state.picture(came));
+        let ((asked_at, mut picture), mandate) =
+            self.step(|state| (state.picture(came), state.mandate(came)));
         if is_stopped {
             picture = Picture::default();
         }
@@ -162,6 +163,7 @@ impl StationRunner {
         let digest = Digest::of(&postcard::to_stdvec(&picture).expect("it is plain data"));
         Outlook {
             asked_at,
+            mandate,
             digest,
             picture: (seen != Some(digest)).then_some(picture),
         }

@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use station::inputs::charge::{self, Rows};
 use station::inputs::{Reading, table};
 use station::state::{Event, State};
-use station::telecontrol::Receipt;
+use station::telecontrol::{NOT_ACTIVE, Receipt};
 
 use crate::runner::StationRunner;
 
@@ -14,7 +14,7 @@ impl StationRunner {
     /// What date a reading gets. A trial's time is its cycle's.
     fn dates(&self) -> Result<impl Fn(Timestamp) -> Timestamp + use<>, String> {
         let setting = self.step(State::setting);
-        let setting = setting.ok_or("this copy doesn't run the area")?;
+        let setting = setting.ok_or(NOT_ACTIVE)?;
         Ok(move |time| if setting.is_live { time } else { setting.start })
     }
 

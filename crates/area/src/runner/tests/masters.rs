@@ -18,7 +18,7 @@ impl Plant {
     fn look(&self, gateway: &str, has_outputs: bool, is_linked: bool) {
         self.rig.station.post.send(Event::Masters(Masters {
             gateway: gateway.into(),
-            layout: format!("that of {}", gateway.trim_end_matches(" elsewhere")),
+            points_file: format!("that of {}", gateway.trim_end_matches(" elsewhere")),
             has_outputs,
             is_linked,
             silent_for: is_linked.then_some(Duration::ZERO),

@@ -40,6 +40,7 @@ impl Rig {
                 confirmed: now,
             }),
             is_believed: true,
+            is_recalled: false,
         }
     }
 

@@ -1,4 +1,4 @@
-//! The notes of 0.4.0 and 0.5.0. Each file that they list is read as revision 0.
+//! The notes of earlier releases. Each file that those of 0.4.0 and 0.5.0 list is read as revision 0.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,12 @@ use summary::Digest;
 use super::{Citation, Note, shortened};
 use crate::inputs::FORECAST;
 use crate::record::Carriers;
+use crate::state::Homes;
 use crate::telecontrol::LastMove;
+
+/// How 0.6.0's began, and what followed.
+const SECOND_FORMAT: &[u8] = b"note 2\n";
+type Second = (Vec<Citation>, Option<LastMove>, Carriers, Option<Homes>);
 
 /// All that 0.4.0 wrote. 0.5.0 wrote it too, and then the [`Rest`].
 type Tags = BTreeMap<String, (Timestamp, Digest)>;
@@ -41,11 +46,20 @@ fn first(file: String, tag: Digest) -> Citation {
 }
 
 pub fn decode(bytes: &[u8]) -> Option<Note> {
+    if let Some(rest) = bytes.strip_prefix(SECOND_FORMAT) {
+        let (cited, points, carriers, homes) = postcard::from_bytes::<Second>(rest).ok()?;
+        return Some(Note {
+            cited,
+            points: points.map(Into::into),
+            carriers,
+            homes,
+        });
+    }
     let (tags, rest) = postcard::take_from_bytes::<Tags>(bytes).ok()?;
     let (_, points, _, carriers) = postcard::from_bytes::<Rest>(rest).unwrap_or_default();
     Some(Note {
         cited: Vec::from_iter(tags.into_iter().map(|(file, it)| first(file, it.1))),
-        points,
+        points: points.map(Into::into),
         carriers,
         homes: None,
     })
