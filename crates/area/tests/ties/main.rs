@@ -187,6 +187,20 @@ async fn a_switch_that_comes_after_a_higher_one_is_not_reported() {
 }
 
 #[tokio::test]
+async fn a_row_that_takes_back_a_later_switch_disputes_the_tie_until_a_new_date_comes() {
+    let rig = Rig::start().await;
+    for (feeder, minutes) in [("b", 8), ("a", 6)] {
+        rig.report(feeder, before_noon(minutes));
+        rig.view_once(|it| it.ties["t"].feeder == feeder).await;
+    }
+    rig.report("b", before_noon(8));
+    rig.view_once(|it| it.ties["t"].disputed).await;
+    rig.report("b", before_noon(5));
+    let view = rig.view_once(|it| !it.ties["t"].disputed).await;
+    assert_eq!(view.ties["t"].feeder, "b");
+}
+
+#[tokio::test]
 async fn a_switch_that_is_repeated_all_the_time_holds_nothing_up() {
     let rig = Rig::start().await;
     let stays = async {

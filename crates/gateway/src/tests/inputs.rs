@@ -1,6 +1,6 @@
 use jiff::SignedDuration;
 use jiff::tz::TimeZone;
-use station::telecontrol::{PointReading, Readings, Receipt};
+use station::telecontrol::{NOT_ACTIVE, PointReading, Readings, Receipt};
 
 use super::*;
 use crate::gauge::Feed;
@@ -488,4 +488,66 @@ fn nothing_that_a_source_sends_floods_it_with_interrogations() {
 fn a_doubtful_event_is_followed_up_at_once_though_every_answer_is_doubtful() {
     let asked = interrogations(|tenth, is_asked| is_asked || tenth == 200);
     assert!(asked.contains(&201), "{asked:?}");
+}
+
+#[test]
+fn a_copy_that_has_handed_over_refuses_nothing_and_its_successor_is_told_at_once() {
+    let mut rig = Rig::new();
+    rig.set(6, CLOSED);
+    rig.after(0);
+    rig.deliver(10, 1, Err(NOT_ACTIVE.into()));
+    assert!(rig.has_outputs());
+    assert_eq!(rig.deliver(0, 2, Ok(Vec::new())).len(), 1);
+}
+
+#[test]
+fn a_restart_keeps_each_last_good_state_and_the_readings_that_the_area_has_missed() {
+    let (mut rig, mut missed) = (Rig::new(), Vec::new());
+    rig.set(6, CLOSED);
+    rig.after(0);
+    rig.see(0, None, Duration::ZERO);
+    rig.set(7, OPEN);
+    for _ in 0..3 {
+        rig.meter();
+        missed.push((rig.time(), [2.0, 4.0]));
+        assert!(rig.hub.lock().areas[0].due(rig.now).is_none());
+        rig.now += Duration::from_secs(10);
+    }
+    let disk = disk::SimulatedDisk::new(0);
+    let memory = rig.hub.lock().areas[0].memory(rig.now);
+    memory.save(&disk, "a").unwrap();
+
+    let mut next = Rig::new();
+    next.now += rig.now - rig.origin.0;
+    let memory = crate::memory::Memory::load(&disk, "a");
+    next.hub.lock().areas[0].courier.recall(&memory, next.now);
+    next.see(0, Some(next.picture(1, 0..2)), Duration::ZERO);
+    assert!(!next.has_outputs());
+    assert_eq!(next.states_after(0), "1? 0? -");
+    next.meter();
+    missed.push((next.time(), [2.0, 4.0]));
+    assert_eq!(next.after(0), [Readings::Meter(missed)]);
+}
+
+#[test]
+fn a_spare_link_gives_only_the_points_that_the_main_one_lacks() {
+    let mut rig = Rig::new();
+    let from_spare = |rig: &Rig, address, value, flags| {
+        let object = rig.object(address, value, flags, 0);
+        rig.hub.lock().take((Feed::Spare, 1), object, true, rig.now);
+    };
+    let lacks = |rig: &Rig| Vec::from_iter(rig.hub.lock().lacks(&[1], rig.now));
+    assert_eq!(lacks(&rig), [1]);
+    [6, 7].into_iter().for_each(|it| rig.set(it, CLOSED));
+    assert!(lacks(&rig).is_empty());
+    rig.set(7, Value::State(None));
+    [6, 7]
+        .into_iter()
+        .for_each(|it| from_spare(&rig, it, OPEN, 0));
+    from_spare(&rig, 6, OPEN, quality::INVALID);
+    rig.set(7, Value::State(None));
+    assert_eq!((&*rig.states_after(0), lacks(&rig)), ("1 0 -", vec![1]));
+    rig.set(7, CLOSED);
+    rig.hub.lock().lose(Feed::Spare, &[1]);
+    assert_eq!((&*rig.states_after(0), lacks(&rig)), ("1 1 -", vec![]));
 }

@@ -3,6 +3,7 @@
 mod fuzz;
 mod inputs;
 mod outputs;
+mod switchyard;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -179,3 +179,32 @@ fn a_cycle_follows_replaced_outputs_even_if_it_is_asked_for() {
         assert_eq!(sent.iter().filter(|it| has_cycle(it)).count(), 2);
     }
 }
+
+#[test]
+fn an_incarnation_from_before_a_restore_is_not_followed_and_blinds_nobody() {
+    let rig = Rig::new();
+    let at = |second| rig.now + Duration::from_secs(second);
+    let mut copies = Copies::new(2, 0, rig.origin);
+    // A copy answers at this second, and was last confirmed at that one.
+    let mut see = |copy, incarnation: Option<u64>, second, confirmed: Option<u64>| {
+        let sight = incarnation.map(|it| Sight {
+            copy,
+            picture: rig.picture(it, 0..1).into(),
+            asked: (at(second), rig.origin.1),
+            mandate: confirmed.map(|it| station::telecontrol::Mandate {
+                claimed: at(0),
+                confirmed: Some(at(it)),
+            }),
+        });
+        copies.see(copy, sight, at(second));
+        copies.active(at(second))?.picture.incarnation
+    };
+    see(0, Some(2), 10, Some(9));
+    assert_eq!(see(1, Some(4), 10, None), Some(2));
+    // With no word from the registry, the first may just as well have been replaced.
+    assert_eq!(see(1, Some(4), 30, None), Some(4));
+    see(1, None, 31, None);
+    assert_eq!(see(0, Some(2), 31, Some(29)), None);
+    assert_eq!(see(0, Some(2), 40, Some(39)), Some(2));
+    assert_eq!(see(1, Some(3), 41, Some(40)), Some(3));
+}

@@ -169,3 +169,25 @@ impl Switches {
         (standing.into_iter().chain(last_of_each(&rows))).chain(self.0.keys().next_back())
     }
 }
+
+#[test]
+fn an_invalid_file_is_about_any_tie_unless_each_row_names_one() {
+    let ties = ["t1", "t2"].map(|it| Tie {
+        tie: it.into(),
+        branch: 1.into(),
+    });
+    let wide = Vec::from_iter("time,tie,feeder\nnoon,t1,a".bytes().flat_map(|it| [it, 0]));
+    for (text, is_known) in [
+        (&b"time,tie,feeder\nnoon,t1,a"[..], true),
+        (b"time,tie,feeder\nnoon,t1,a,by hand\n", true),
+        (b"when;what;who\r\nnoon;\"t1\";a\r\n", true),
+        (b"noon,t1,a", true),
+        (b"time,tie,feeder\nnoon,t1,a\nnoon,T2,a", false),
+        (b"time,tie,feeder\nnoon,t1,a\nnoo", false),
+        (&wide, false),
+        (b"", false),
+    ] {
+        let expected = is_known.then(|| BTreeSet::from(["t1".into()]));
+        assert_eq!(named(text, &ties), expected, "{}", text.escape_ascii());
+    }
+}

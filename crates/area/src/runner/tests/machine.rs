@@ -14,6 +14,8 @@ pub struct Machine {
     pub paused: Arc<Mutex<Duration>>,
     /// How far the clock that stamps files is ahead of the real one.
     pub stamps_ahead: Arc<Mutex<SignedDuration>>,
+    /// Whether that clock stands with the others, so that a slow disk makes no document look old.
+    pub are_stamps_still: bool,
     pub other: Option<Remote>,
     pub boots: u32,
     /// Where its areas take turns, if not with every other test's.
@@ -52,11 +54,14 @@ impl Machine {
     pub fn start(&self, config: &Config) -> Process {
         let (time, paused) = (self.time.clone(), self.paused.clone());
         let (runs_since, stamps_ahead) = (self.runs_since, self.stamps_ahead.clone());
+        let are_stamps_still = self.are_stamps_still;
         let clocks = move || {
             let (time, error) = *lock(&time);
             let (files, ahead) = (SystemTime::now(), *lock(&stamps_ahead));
             let run = runs_since.and_then(|it| files.duration_since(it).ok());
             let time = time + run.unwrap_or_default();
+            let still = SystemTime::UNIX_EPOCH + time.as_duration().unsigned_abs();
+            let files = if are_stamps_still { still } else { files };
             Now {
                 steady: time.as_duration().unsigned_abs() - *lock(&paused),
                 wall: time + error,

@@ -18,7 +18,7 @@ impl Plant {
     fn look(&self, gateway: &str, has_outputs: bool, is_linked: bool) {
         self.rig.station.post.send(Event::Masters(Masters {
             gateway: gateway.into(),
-            points_file: format!("that of {}", gateway.trim_end_matches(" elsewhere")),
+            points_file: format!("that of {}", gateway.trim_end_matches(" afresh")),
             has_outputs,
             is_linked,
             silent_for: is_linked.then_some(Duration::ZERO),
@@ -115,24 +115,17 @@ async fn a_restart_costs_no_gap_if_the_master_stays_or_the_plant_has_gone_back_t
 }
 
 #[tokio::test]
-async fn a_gateway_elsewhere_takes_the_plant_back_to_the_files_only_if_it_is_the_carrier_moved() {
-    for (name, ran_beside, is_moved) in [
-        ("g elsewhere", false, true),
-        ("g elsewhere", true, false),
-        ("other", false, false),
-    ] {
+async fn only_the_carrier_takes_the_plant_back_to_the_files_though_its_state_folder_is_new() {
+    for (name, is_carrier) in [("g afresh", true), ("other", false)] {
         let mut plant = Plant::under_control().await;
         for second in 0..10 {
             if second == 4 {
                 plant.restart();
             }
-            if ran_beside && second < 4 {
-                plant.look("g", true, true);
-            }
             plant.look(name, false, false);
             plant.wait(Duration::from_secs(1));
         }
         plant.idle_until(9.0);
-        assert_eq!(plant.has_gap_after(2.0), !is_moved, "{name} {ran_beside}");
+        assert_eq!(plant.has_gap_after(2.0), !is_carrier, "{name}");
     }
 }

@@ -135,6 +135,7 @@ impl Rig {
             time,
             paused: Arc::default(),
             stamps_ahead: Arc::default(),
+            are_stamps_still: false,
             other: None,
             boots: 0,
             board: None,

@@ -18,7 +18,9 @@ fn network(spurs: [u8; 3]) -> String {
 
 impl Rig {
     fn with_spurs() -> Self {
-        let rig = Self::with_readings();
+        let mut rig = Self::with_readings();
+        rig.machine.are_stamps_still = true;
+        rig.restart();
         rig.put("network.m", &network([3, 4, 5]));
         rig.digest().unwrap();
         rig
@@ -69,6 +71,14 @@ impl Rig {
 
     fn tell_one(&self, kind: PointKind, name: &str, is_on: bool) {
         self.tell("g", &[self.point(kind, name, 1, is_on)]);
+    }
+
+    /// The other readings keep coming.
+    fn wait_minutes(&self, minutes: u32) {
+        self.wait(SECOND * 60 * minutes);
+        self.put("meter.csv", METER);
+        self.put("charge.csv", CHARGE);
+        self.guard();
     }
 
     /// The open spurs, counted from 1, and whether the farm is out.
@@ -435,4 +445,131 @@ fn a_store_that_takes_anothers_id_gets_neither_its_points_nor_its_reading() {
     assert_eq!(is_idle(&plant), Ok(true));
     read(&plant);
     assert_eq!(is_idle(&plant), Ok(false));
+}
+
+#[test]
+fn an_invalid_point_lapses_until_it_is_valid_or_a_row_that_is_not_stale_comes() {
+    let rig = Rig::with_spurs();
+    let list = |is_closed: u8| {
+        rig.put(
+            "switching.csv",
+            &format!("branch,closed\nbus:2-3,{is_closed}"),
+        )
+    };
+    let has_lapsed = || rig.digest().is_err_and(|it| it.contains("no good state"));
+    list(1);
+    let steady = [rig.point(PointKind::Breaker, "bus:2-3", 1, true)];
+    rig.tell("g", &steady);
+    rig.wait_minutes(29);
+    rig.digest().unwrap();
+    rig.wait_minutes(2);
+    assert!(has_lapsed() && rig.status().refused.contains_key("points"));
+    rig.tell("g", &steady);
+    rig.digest().unwrap();
+    rig.wait_minutes(1);
+    assert!(has_lapsed());
+    rig.wait(SECOND);
+    list(1);
+    rig.wait_minutes(60);
+    assert!(rig.switched_off().0.is_empty());
+
+    rig.tell_one(PointKind::Breaker, "bus:2-3", false);
+    rig.wait_minutes(31);
+    rig.wait(SECOND);
+    list(1);
+    assert!(has_lapsed());
+    list(0);
+    assert_eq!(rig.switched_off().0, [1]);
+}
+
+#[test]
+fn a_lapsed_point_stops_nothing_that_is_known_without_it() {
+    let rig = Rig::with_spurs();
+    rig.tell_one(PointKind::Breaker, "bus:2-3", true);
+    rig.wait_minutes(31);
+    rig.tell("h", &[rig.point(PointKind::Breaker, "bus:3-2", 2, false)]);
+    assert_eq!(rig.switched_off().0, [1]);
+    rig.tell("h", &[rig.point(PointKind::Breaker, "bus:3-2", 2, true)]);
+    assert!(rig.digest().is_err());
+
+    for (was_out, lists) in [(false, &["id"][..]), (true, &["id\nfarm", "id"])] {
+        let rig = Rig::with_spurs();
+        rig.tell_one(PointKind::Outage, "farm", was_out);
+        rig.wait_minutes(31);
+        assert!(rig.digest().is_err());
+        for list in lists {
+            rig.wait(SECOND);
+            rig.put("outages.csv", list);
+            rig.guard();
+        }
+        assert_eq!(rig.switched_off(), (vec![], false));
+    }
+}
+
+#[test]
+fn a_row_that_was_held_up_counts_from_when_its_first_list_came() {
+    // The breaker trips at second 100, and is valid until second 130.
+    for (seconds, open) in [
+        (&[50][..], Some(vec![1])),
+        (&[110], None),
+        (&[150], Some(vec![])),
+        (&[50, 150], None),
+    ] {
+        let rig = Rig::with_spurs();
+        let first = rig.station.now().files;
+        rig.wait(SECOND * 99);
+        rig.tell_one(PointKind::Breaker, "bus:2-3", false);
+        rig.wait(SECOND * 30);
+        rig.wait(SECOND * 70);
+        for (revision, second) in (1..).zip(seconds) {
+            let name = Name::new("switching.csv", Revision::numbered(revision));
+            let text = format!("branch,closed\nbus:2-3,1{}", "\n".repeat(revision as usize));
+            rig.keep(name, &text, first + SECOND * *second);
+        }
+        take_in(&rig.station);
+        assert_eq!(
+            rig.digest().ok().map(|_| rig.switched_off().0),
+            open,
+            "{seconds:?}"
+        );
+    }
+}
+
+#[test]
+fn a_wiped_area_waits_for_just_the_points_that_it_had() {
+    let rig = Rig::with_spurs();
+    rig.tell("g", &[rig.point(PointKind::Breaker, "bus:2-3", 1, false)]);
+    rig.tell("h", &[rig.point(PointKind::Breaker, "bus:2-4", 2, true)]);
+    let note = rig.station.step(State::to_note).unwrap().encode();
+
+    let wiped = Rig::with_spurs();
+    lock(&wiped.machine.time).0 = lock(&rig.machine.time).0 + SECOND * 60;
+    wiped.station.hear_inputs(&note);
+    let other_end = wiped.point(PointKind::Breaker, "bus:3-2", 3, true);
+    let spare = PointReading {
+        last: None,
+        is_believed: false,
+        ..wiped.point(PointKind::Breaker, "bus:2-5", 4, true)
+    };
+    let own = wiped.point(PointKind::Breaker, "bus:2-4", 2, true);
+    wiped.tell("h", &[own, other_end, spare.clone()]);
+    assert!(wiped.digest().unwrap_err().contains("lacks a point's move"));
+    wiped.tell(
+        "g",
+        &[wiped.point(PointKind::Breaker, "bus:2-3", 1, false), spare],
+    );
+    assert_eq!(wiped.switched_off().0, [1]);
+}
+
+#[test]
+fn a_state_from_a_gateways_disk_undoes_nothing_that_it_has_told_since() {
+    let rig = Rig::with_spurs();
+    let saved = PointReading {
+        is_believed: false,
+        is_recalled: true,
+        ..rig.point(PointKind::Breaker, "bus:2-3", 1, true)
+    };
+    rig.tell_one(PointKind::Breaker, "bus:2-3", false);
+    rig.tell("g", &[saved]);
+    assert_eq!(rig.switched_off().0, [1]);
 }

@@ -90,6 +90,21 @@ mod tests {
     }
 
     #[test]
+    fn a_note_of_the_second_format_keeps_all_that_it_had() {
+        let mut points = crate::telecontrol::Points::default();
+        points.note_move(3, Timestamp::UNIX_EPOCH, None);
+        let cited = vec![first(FORECAST.into(), Digest::of(b"salted"))];
+        let carriers = Carriers::default().with("gateway", 3);
+        let parts: Second = (cited.clone(), points.last_move, carriers.clone(), None);
+        let note = Note::decode(&postcard::to_extend(&parts, SECOND_FORMAT.to_vec()).unwrap());
+        assert!(
+            note.last_move() == points.last_move
+                && note.carriers == carriers
+                && note.cited == cited
+        );
+    }
+
+    #[test]
     fn a_note_of_the_last_release_keeps_its_gateways() {
         let (time, tag) = (Timestamp::MIN, Digest::of(b"salted"));
         let delivery = DeliveryOfLastRelease {
