@@ -36,6 +36,8 @@ pub struct PointOverlay {
     pub(super) outcome: Outcome,
     /// By gateway: when it last spoke, and the points that it believed.
     heard: BTreeMap<String, (Duration, BTreeSet<PointId>)>,
+    /// Whether those have changed since they were last laid over.
+    has_new_word: bool,
     pub(super) masters: Option<super::masters::Contact>,
 }
 
@@ -74,6 +76,8 @@ impl State {
         let believed = told.points.iter().filter(|it| it.is_believed);
         let word = (self.now.steady, believed.map(|it| it.id.clone()).collect());
         let former = self.point_overlay.heard.insert(told.gateway.clone(), word);
+        let own = &self.point_overlay.heard[&told.gateway].1;
+        self.point_overlay.has_new_word |= former.as_ref().is_none_or(|it| it.1 != *own);
         self.note_vouched(former.into_iter().flat_map(|it| it.1));
         let mut points = Points::clone(&self.record.points);
         let moved = points.take(told, self.time());
@@ -174,7 +178,8 @@ impl State {
         if !Arc::ptr_eq(&before, &overlay.laid) {
             self.horizon.points = overlay.laid.read().into_iter().cloned().collect();
         }
-        let is_due = is_tick && !before.states.is_empty() || !Arc::ptr_eq(&before, &overlay.laid);
+        let is_due = std::mem::take(&mut overlay.has_new_word) || is_tick;
+        let is_due = is_due && !before.states.is_empty() || !Arc::ptr_eq(&before, &overlay.laid);
         if is_due && (self.filed()).is_some_and(|it| self.outcome(it) != self.point_overlay.outcome)
         {
             self.revision = self.overlaid();

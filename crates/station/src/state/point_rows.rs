@@ -87,15 +87,15 @@ impl State {
     /// A list that comes while the area holds for a point is the operator's answer, though its row is as before.
     fn take_delivery(&mut self, name: &str, came: Duration) {
         let (mut points, now) = (Points::clone(&self.record.points), self.time());
-        let (outcome, came) = (&self.point_overlay.outcome, self.row_dates.sure(came));
+        let (outcome, sure) = (&self.point_overlay.outcome, self.row_dates.sure(came));
         (points.states).retain(|id, it| !it.gateways.is_empty() || list_of(id) != name);
         for (id, point) in points.states.iter_mut().filter(|it| list_of(it.0) == name) {
             let (row, is_outage) = (&mut point.row, id.kind == PointKind::Outage);
             // A row that the point has overruled is stale, and its sender may only be repeating it.
             let agrees = row.is_on.or(is_outage.then_some(false)) == Some(point.state.is_on);
             let is_awaited = outcome.disputed.contains(id) || outcome.lapsed.contains(id) && agrees;
-            let is_later = came.is_none_or(|it| self.time_at(it) > point.state.confirmed)
-                && !self.may_have_outlasted(id, came);
+            let is_later =
+                self.time_at(came) >= point.state.confirmed && !self.may_have_outlasted(id, sure);
             if is_awaited && is_later {
                 *row = Row::between(row.is_on, now, now);
             } else if std::mem::take(&mut row.is_inherited) && row.is_on == Some(is_outage) {

@@ -117,7 +117,7 @@ impl Process {
             withdrawal: None,
             timestamped: None,
             named: None,
-            revisions: review(&mut judge, lists, time),
+            revisions: Vec::from_iter(review(&mut judge, lists, time).pop()),
         };
         let mut own = Self {
             state: State::new(&config, start, clocks(time)),

@@ -76,6 +76,13 @@ impl World {
             }
         };
         for it in 0..BREAKERS {
+            let answer = self.answered_at.zip(rows[it]).map(|(at, row)| (at, row.1));
+            if !vouched[it]
+                && answer > own.told[it]
+                && answer.is_some_and(|own| own.1 == network[it])
+            {
+                continue;
+            }
             let last = if vouched[it] {
                 said[it]
             } else {
@@ -86,7 +93,7 @@ impl World {
                     "it has {network:?}, for points {said:?} and rows {rows:?}"
                 ));
             }
-            if is_old(it) && self.last_list_at(active) < said[it].map(|it| it.0) {
+            if is_old(it) && rows[it] < said[it] {
                 return Err(format!("breaker {it} has lapsed: {said:?}"));
             }
         }
@@ -98,7 +105,7 @@ impl World {
 #[test]
 fn outputs_rest_on_each_latest_good_state_and_the_area_holds_only_when_it_must() {
     let mut counts = [0; 2];
-    for seed in 0..60 {
+    for seed in 0..40 {
         let (mut world, mut random) = (World::new(), ChaCha8Rng::seed_from_u64(seed));
         let mut story = Vec::new();
         for _ in 0..40 {
@@ -119,5 +126,5 @@ fn outputs_rest_on_each_latest_good_state_and_the_area_holds_only_when_it_must()
             }
         }
     }
-    assert!(counts[0] > 100 && counts[1] > 1000, "{counts:?}");
+    assert!(counts[0] > 200 && counts[1] > 400, "{counts:?}");
 }

@@ -51,6 +51,8 @@ pub struct World {
     pub is_valid: [bool; BREAKERS],
     /// Each with its rows, and when each of those was first sent.
     lists: Vec<(Document, Words)>,
+    /// When the last was sent that came into force during a hold. That is the operator's word on all of its rows.
+    pub answered_at: Option<Timestamp>,
     pub machines: [Machine; 2],
     pub is_pair_cut: bool,
 
@@ -70,6 +72,7 @@ impl World {
             is_closed: [true; BREAKERS],
             is_valid: [true; BREAKERS],
             lists: Vec::new(),
+            answered_at: None,
             machines: Default::default(),
             is_pair_cut: false,
             active: 0,
@@ -352,6 +355,9 @@ impl World {
                 None => own.lists.1,
             };
             if std::mem::replace(&mut own.lists.1, due) != due {
+                if process.state.runs_as().is_some() && process.network().is_err() {
+                    self.answered_at = self.answered_at.max(self.last_list_at(machine));
+                }
                 let lists = self.documents(machine);
                 (self.machines[machine].process.iter_mut()).for_each(|it| it.judge(&lists, time));
             }
