@@ -13,7 +13,7 @@ export async function area(query, memory) {
   const { status, state, version } = data;
   const drawn = version && (await charts(query, data, memory));
   // With a summary to draw, it goes under the slider.
-  const alone = !version && (await areaDay(status.area, data.cycle));
+  const alone = !version && (await areaDay(status.area, data.cycle, { period: chosenPeriod(query) }));
   const metered = await meter(status, memory);
   // The slider has pinned what was shown meanwhile.
   if (asked !== pin()) return area(query, memory);
@@ -39,6 +39,7 @@ export async function area(query, memory) {
   return { nodes };
 }
 
+const chosenPeriod = (query) => Math.min(Math.max(Math.trunc(query.get("period")) || 0, 0), 9999);
 const pair = ([p, q]) => `${number(p, 3)} MW, ${number(q, 3)} Mvar`;
 
 // The present address, with some of its choices changed or dropped.
@@ -76,11 +77,11 @@ function caption(query, { state, fallback, version, scheduled, was_used }) {
 }
 
 async function charts(query, { version, scheduled, cycle, fallback }, memory) {
-  const period = Math.min(Math.max(Math.trunc(query.get("period")) || 0, 0), version.periods - 1);
+  const period = Math.min(chosenPeriod(query), version.periods - 1);
   const asked = { digest: version.digest, period, ...(scheduled && { scheduled: version.cycle }) };
   const chosen = query.get("period");
   const drawn = await read(`area/charts?${new URLSearchParams(asked)}`);
-  const room = scheduled || fallback ? await areaDay(query.get("id"), cycle, drawn.start) : [];
+  const room = scheduled || fallback ? await areaDay(query.get("id"), cycle, { at: drawn.start }) : [];
   // The slider has moved meanwhile.
   if (chosen !== query.get("period")) return charts(query, { version, scheduled, cycle, fallback }, memory);
   // An update keeps the first slider, so its listener must find what is shown now.

@@ -70,8 +70,10 @@ function draw(data, query, memory, news) {
       query.has("cycle") ? [". ", el("a", { href: "#day" }, "Follow the schedule in force"), "."] : (news ?? ", which is in force."),
       has_grid ? null : " You see only your own areas. The grid's limits, prices and orders are not shown to you.",
     ),
+    el("p", { id: "alarms", class: "bad" }, data.alarms.map((text) => `⚠ It ${text}. `)),
     figures([
       ...ofGrid(["Periods at a limit", `${totals.binding_periods} of ${data.periods}`]),
+      ...(totals.overloaded_periods ? [["Periods overloaded", el("span", { class: "bad" }, `${totals.overloaded_periods} of ${data.periods}`)]] : []),
       ["Areas moved (MWh)", number(totals.areas_mwh, 1)],
       ...ofGrid(
         ["Generators moved (MWh)", totals.generators ? number(totals.generators_mwh, 1) : "–"],
@@ -120,10 +122,13 @@ function largest({ count, rows }, headings, row, empty) {
 const scrolling = (nodes) => el("div", { class: "scroll" }, nodes);
 
 function limits(all, when) {
-  const row = (it) => [branch(it.branch), it.contingency ?? "–", number(it.loading_mva, 1), number(it.rating_mva, 1), number(it.shadow_price, 2)];
+  const figure = (it, text, remark) => (it.excess_mva ? el("span", { class: "bad" }, `${text} (${remark})`) : text);
+  const loading = (it) => figure(it, number(it.loading_mva, 1), "⚠ overloaded");
+  const row = (it) => [branch(it.branch), it.contingency ?? "–", loading(it), number(it.rating_mva, 1), figure(it, number(it.shadow_price, 2), "penalty")];
   const headings = ["Branch", "After the outage", "Loading (MVA)", "Rating (MVA)", "Shadow price"];
   const meaning = all.count ? nothing("A shadow price is what one more MVA of rating would save in an hour. A loading may be under its rating by the room that is kept for the areas' errors.") : null;
-  return section(`At a limit, ${when}`, scrolling(largest(all, headings, row, "None")), meaning);
+  const penalty = all.rows.some((it) => it.excess_mva) ? nothing("An overloaded branch has a penalty in its place, which is no saving.") : null;
+  return section(`At a limit, ${when}`, scrolling(largest(all, headings, row, "None")), meaning, penalty);
 }
 
 function overloads(all, when, { unsolved_periods }) {
@@ -165,12 +170,12 @@ function areas({ areas: all, cycle, period, has_grid }, query, when, change) {
   return el("section", { id: "listed" }, el("h2", {}, `Areas, ${when}`), choices, el("p", { id: "sums" }, sums), body, nothing(ROOM));
 }
 
-// The same for one area's page, where a failure must not hide the rest.
-export async function areaDay(id, cycle, at) {
+// The same for one area's page, where a failure must not hide the rest. `when` has a time `at`, or a `period` of that cycle.
+export async function areaDay(id, cycle, when) {
   const title = "Room, price and orders";
   if (!cycle) return [];
   try {
-    const data = await read(`area/day?${new URLSearchParams({ id, cycle, ...(at && { at }) })}`);
+    const data = await read(`area/day?${new URLSearchParams({ id, cycle, ...when })}`);
     if (data.lack) return [section(title, nothing(LACKS[data.lack]))];
     const { start, period, missed_order, pictures } = data;
     const image = (id, alt) => pictures[id] && el("section", {}, el("img", { id, src: picture(pictures[id]), alt }));
@@ -179,6 +184,7 @@ export async function areaDay(id, cycle, at) {
         "section",
         { id: "left" },
         el("h2", {}, `${title}, ${minute(periodAt(start, period))} UTC`),
+        when.at && Date.parse(when.at) !== periodAt(start, period) ? el("p", {}, `The schedule doesn't cover ${minute(when.at)} UTC, so these are for its nearest period.`) : null,
         el("p", { class: "bad" }, missed_order ? `⚠ An order can't be kept: ${miss(missed_order, start)}.` : ""),
         figures(cells(data.figures, data.bus, data.has_grid)),
         nothing(ROOM),

@@ -5,10 +5,12 @@ plans it all on the plant at bus 1, which pays back 10 for a MWh less. Bus 2's a
 """
 
 import csv
+import os
 import re
 import signal
 import subprocess
 import tomllib
+from contextlib import contextmanager
 from urllib.parse import unquote
 from xml.etree import ElementTree
 
@@ -39,7 +41,12 @@ PEAK = "40"
 
 @pytest.fixture(scope="module")
 def cluster(flexgate, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("day")
+    with one_cycle(flexgate, tmp_path_factory.mktemp("day"), FILES) as cluster:
+        yield cluster
+
+
+@contextmanager
+def one_cycle(flexgate, folder, files):
     fleet, root = folder / "fleet", folder / "up"
     size = ["--areas", "4", "--buses", "30-40", "--cycles", "4", "--mix", "plain"]
     subprocess.run([flexgate, "generate", *size, "--seed", "8", "--out", fleet], check=True)
@@ -48,7 +55,7 @@ def cluster(flexgate, tmp_path_factory):
     times = re.findall(r"(?m)^\d[^,]+", (fleet / "profiles.csv").read_text())
     loads = [1 if "17" <= it[11:13] < "20" else 0.3 for it in times]
     rows = [f"{time},{load},{0.75 * load},0\n" for time, load in zip(times, loads, strict=True)]
-    for name, text in (FILES | {"profiles.csv": "time,load,plan,idle\n" + "".join(rows)}).items():
+    for name, text in (files | {"profiles.csv": "time,load,plan,idle\n" + "".join(rows)}).items():
         (fleet / name).write_text(text)
     command = [flexgate, "up", fleet, "--out", root, "--every", "3600", "--replicas", "1"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
@@ -138,16 +145,69 @@ def test_moves_and_room_are_those_of_the_schedulers_files(cluster, page):
     page.get_by_label("First").select_option("more")
     page.get_by_label("Find").press_sequentially("Bus 2")
     there = sorted(
-        (-float(it["reach_more_mw"]), area) for area, it in peak.items() if area != "a003"
+        (-float(it["room_more_mw"]), -float(it["reach_more_mw"]), area)
+        for area, it in peak.items()
+        if area != "a003"
     )
     for _ in ["as chosen", "from the address"]:
-        expect(page.locator("#listed a")).to_have_text([area for _, area in there])
-        expect(page.locator("#sums")).to_contain_text(f"{-sum(mw for mw, _ in there):.3f}) MW more")
+        expect(page.locator("#listed a")).to_have_text([area for *_, area in there])
+        expect(page.locator("#sums")).to_contain_text(f"{-sum(it[1] for it in there):.3f}) MW more")
         expect(page.get_by_label("Find")).to_have_value("Bus 2")
         expect(page.get_by_label("Period")).to_have_value(PEAK)
         page.reload()
     page.get_by_label("Find").fill("bus 3")
     expect(page.get_by_text("No area matches.")).to_be_visible()
+
+
+def test_areas_are_sorted_by_their_room_and_not_by_their_reach(cluster, page):
+    areas = written(cluster, "areas.csv")
+
+    def ranked(time, side, *figures):
+        own = [it for it in areas if it["time"] == time]
+        own.sort(key=lambda it: [-float(it[f"{figure}_{side}_mw"]) for figure in figures])
+        return [it["area"] for it in own]
+
+    time, side = next(
+        (it["time"], side)
+        for it in areas
+        for side in ["more", "less"]
+        if ranked(it["time"], side, "room", "reach") != ranked(it["time"], side, "reach")
+    )
+    page.goto(cluster.at(f"day?at={time}&by={side}"))
+    expect(page.locator("#listed a")).to_have_text(ranked(time, side, "room", "reach"))
+
+
+def test_a_pinned_day_is_called_old_while_the_registry_is_silent(cluster, page):
+    page.goto(cluster.at("day?cycle=1"))
+    expect(page.locator("#listed")).to_be_visible()
+    replica = cluster.process("/registry-")
+    os.kill(replica, signal.SIGSTOP)
+    try:
+        expect(page.get_by_role("alert")).to_contain_text("This data is old")
+    finally:
+        os.kill(replica, signal.SIGCONT)
+    expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_an_overload_is_an_alarm_and_its_penalty_is_no_price(flexgate, page, tmp_path):
+    # Bus 2's plant can give only 20 MW, so its peak needs more than both lines carry.
+    weak = GRID.replace("100 1 200 0];", "100 1 20 0];").replace(" 70 ", " 45 ")
+    files = FILES | {"transmission.m": weak}
+    with one_cycle(flexgate, tmp_path, files) as overloaded:
+        page = page.context.browser.new_page()
+        page.set_default_timeout(180_000)
+        page.goto(overloaded.url)
+        open_peak(page)
+        expect(page.locator("#alarms")).to_contain_text("It overloads the grid by up to")
+        assert int(figure(page, "Periods overloaded").inner_text().split()[0]) >= 12
+        limits = page.locator("section", has_text="At a limit, ")
+        first = limits.get_by_role("row").nth(1).get_by_role("cell")
+        expect(first.nth(2)).to_contain_text("overloaded")
+        expect(first.nth(4)).to_contain_text("penalty")
+        # The first row's bars have their full height throughout the peak.
+        bars = drawing(page, "binding").find("{*}polygon[@fill='#b5d3ef']").get("points").split()
+        heights = [float(it.split(",")[1]) for it in bars]
+        assert all(heights[-1] - heights[2 * at] > 20 for at in range(36, 48))
 
 
 def test_an_areas_page_has_its_room_price_and_orders(page):
@@ -262,3 +322,4 @@ def test_it_follows_the_cycles_and_says_why_it_has_nothing_to_draw(flexgate, pag
         expect(page.locator("#when")).to_have_text("2027-06-01 10:15 UTC")
         page.get_by_role("link", name="a001").click()
         expect(figure(page, "Plan (MW)")).to_have_text("on fallback")
+        expect(page.locator("#left h2")).to_contain_text("2027-06-01 10:15 UTC")

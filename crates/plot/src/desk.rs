@@ -20,11 +20,14 @@ pub struct Periods {
 }
 
 impl Periods {
-    /// Takes each branch's shadow price and its overload on the plans. Either is 0 if it has none.
-    pub fn binding(self, branches: Vec<Row<2>>) -> Strips {
-        let strip = |(name, values): Row<2>| {
+    /// Takes each branch's shadow price, its overload on the plans and that on the schedule. Each is 0 if it has none.
+    pub fn binding(self, branches: Vec<Row<3>>) -> Strips {
+        let strip = |(name, values): Row<3>| {
             let peak = peaks(&values)[0];
-            let bar = |it: &[f64; 2]| [share(it[0], peak), f64::from(it[1] > 0.0), 0.0, 0.0];
+            let bar = |it: &[f64; 3]| {
+                let [by_plans, by_schedule] = [it[1], it[2]].map(|it| f64::from(it > 0.0));
+                [share(it[0], peak), by_plans, by_schedule, 0.0]
+            };
             Strip {
                 name,
                 bars: values.iter().map(bar).collect(),
@@ -41,7 +44,7 @@ impl Periods {
                 "At its limit, by shadow price",
                 "The plans alone would overload it",
                 "Highest shadow price",
-                "",
+                "A full pale bar: the schedule overloads it",
             ],
             upper: 0.8,
             periods: self.count,

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, State};
 use jiff::Timestamp;
-use ledger::Ended;
 use plot::desk::Periods;
 use protocol::{Error, Span};
 use scheduler::desk::{AreaDay, Report};
@@ -50,24 +49,26 @@ pub struct AreaSelection {
     id: String,
     cycle: u64,
     at: Option<Timestamp>,
+    /// Stands for a time, where the page has no summary to tell that.
+    period: Option<usize>,
 }
 
 pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selection>) -> Answer {
-    let cycle = match asked.cycle {
-        Some(cycle) => console.check_not_revoked().await.map(|()| cycle)?,
-        None => match console.client.cycles(Span::newest(1)).await?.pop() {
-            None => return Ok(Json(json!({"lack": "no_cycle"}))),
-            Some(Ended {
-                cycle, schedule, ..
-            }) => {
-                let Some(schedule) = schedule else {
-                    return Ok(Json(json!({"lack": "skipped", "cycle": cycle.number})));
-                };
-                console.days.forget_unless(cycle.number, schedule.id);
-                cycle.number
-            }
-        },
+    // Though the day may be kept here, only the registry's answer makes the page up to date.
+    let span = asked
+        .cycle
+        .map_or(Span::newest(1), |it| Span::cycles(it, it));
+    let Some(ended) = console.client.cycles(span).await?.pop() else {
+        return match asked.cycle {
+            Some(cycle) => Err(Error::NotFound(format!("cycle {cycle} has not ended")).into()),
+            None => Ok(Json(json!({"lack": "no_cycle"}))),
+        };
     };
+    let cycle = ended.cycle.number;
+    let Some(schedule) = ended.schedule else {
+        return Ok(Json(json!({"lack": "skipped", "cycle": cycle})));
+    };
+    console.days.forget_unless(cycle, schedule.id);
     answer(&console, cycle, |day| {
         let period = day.period(asked.at);
         Ok(json!({
@@ -76,6 +77,7 @@ pub async fn show(State(console): State<Arc<Console>>, Query(asked): Query<Selec
             "start": day.periods.start,
             "has_grid": day.has_grid,
             "totals": day.totals,
+            "alarms": schedule.alarms,
             "missed_orders": day.missed_orders,
             "pictures": day.pictures.marking(period),
             "limits": tables::limits(&day.report, period),
@@ -93,7 +95,8 @@ pub async fn show_area(
 ) -> Answer {
     console.check_not_revoked().await?;
     answer(&console, asked.cycle, |day| {
-        let (area, period) = (day.area(&asked.id)?, day.period(asked.at));
+        let period = asked.period.map(|it| it.min(day.periods.count - 1));
+        let (area, period) = (day.area(&asked.id)?, period.unwrap_or(day.period(asked.at)));
         let [room, price] = pictures::of_area(day.periods, area)
             .map(|it| (!it.series.is_empty()).then(|| it.marking(period).to_string()));
         Ok(json!({

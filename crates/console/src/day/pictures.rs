@@ -8,7 +8,10 @@ use plot::{Chart, Strips};
 use scheduler::desk::{AreaDay, AreaPeriod, Report};
 use serde_json::{Value, json};
 
-use super::tables::{moved_mw, whole_kw};
+use super::tables::{excess_mva, moved_mw, whole_kw};
+
+/// A weight that puts a branch above any that only has prices.
+const FIRST_ROWS: f64 = 1e15;
 
 /// Each is `None` if it would be blank.
 pub struct Pictures {
@@ -21,12 +24,14 @@ pub struct Pictures {
 
 impl Pictures {
     pub fn new(periods: Periods, report: &Report) -> Self {
-        let blank = || vec![[0.0; 2]; periods.count];
+        let blank = || vec![[0.0; 3]; periods.count];
         let mut branches = BTreeMap::new();
-        // A limit is drawn even if its price rounds to nothing.
-        let limits = (report.congestion.iter())
-            .map(|it| (it.branch, it.period, 0, it.shadow_price.max(1e-3)));
-        // An overload's size must not outweigh the prices in the order of the rows.
+        // A limit is drawn even if its price rounds to nothing. An overload's is a penalty, which would dwarf the rest.
+        let limits = report.congestion.iter().map(|it| match excess_mva(it) {
+            Some(_) => (it.branch, it.period, 2, FIRST_ROWS),
+            None => (it.branch, it.period, 0, it.shadow_price.max(1e-3)),
+        });
+        // The plans' overloads must not outweigh the prices in the order of the rows.
         let overloads = report.plan_overloads.iter();
         let overloads = overloads.filter_map(|it| Some((it.branch?, it.period, 1, 1e-6)));
         for (branch, period, side, value) in limits.chain(overloads) {
@@ -92,8 +97,13 @@ pub fn totals(periods: Periods, report: &Report) -> Value {
     let mwh = |mw: Vec<[f64; 2]>| PERIOD_HOURS * mw.iter().flatten().sum::<f64>();
     let [areas, generators] = moves(periods, report).map(mwh);
     let overloads = report.plan_overloads.iter();
+    let overloaded = report
+        .congestion
+        .iter()
+        .filter(|it| excess_mva(it).is_some());
     json!({
         "binding_periods": BTreeSet::from_iter(report.congestion.iter().map(|it| it.period)).len(),
+        "overloaded_periods": BTreeSet::from_iter(overloaded.map(|it| it.period)).len(),
         "unsolved_periods": overloads.filter(|it| it.branch.is_none()).count(),
         "areas": report.areas.len(),
         "areas_mwh": areas,

@@ -1,12 +1,16 @@
 //! One period's largest figures. Each table has its first `rows`, and the `count` of all.
 
-use scheduler::desk::{AreaDay, AreaPeriod, Report};
+use std::cmp::Ordering;
+
+use scheduler::desk::{AreaDay, AreaPeriod, Bottleneck, Report};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 const MOST_ROWS: usize = 20;
+/// The least excess that the page's one decimal can show.
+const VISIBLE_MVA: f64 = 0.05;
 
-/// Which areas come first. Room counts with the stores at full power, since most have none for less import without.
+/// Which areas come first. Of those with the same room, which is often none, the stores' full power decides.
 #[derive(Clone, Copy, Default, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Order {
@@ -27,9 +31,19 @@ pub fn moved_mw(it: &AreaPeriod) -> f64 {
         .map_or(0.0, |plan| whole_kw(it.setpoint_mw - plan))
 }
 
+/// If the schedule overloads the branch. Its shadow price is then a penalty.
+pub fn excess_mva(it: &Bottleneck) -> Option<f64> {
+    Some(it.loading_mva - it.rating_mva).filter(|it| *it >= VISIBLE_MVA)
+}
+
 pub fn limits(report: &Report, period: usize) -> Value {
     let all = (report.congestion.iter()).filter(|it| it.period as usize == period);
-    table(all, |it| it.shadow_price, |it| it)
+    let row = |it: &Bottleneck| {
+        let mut row = json!(it);
+        row["excess_mva"] = json!(excess_mva(it));
+        row
+    };
+    table(all, |it| (excess_mva(it), it.shadow_price), row)
 }
 
 pub fn overloads(report: &Report, period: usize) -> Value {
@@ -68,10 +82,10 @@ pub fn areas(report: &Report, period: usize, find: &str, by: Order) -> Value {
     let found = report.areas.iter().filter(is_found);
     let found = Vec::from_iter(found.map(|it| (it, &it.periods[period])));
     let size = |(_, it): &(&AreaDay, &AreaPeriod)| match by {
-        Order::Move => moved_mw(it).abs(),
-        Order::Less => it.reach_mw[0],
-        Order::More => it.reach_mw[1],
-        Order::Price => it.price_per_mwh.unwrap_or(f64::NEG_INFINITY),
+        Order::Move => [moved_mw(it).abs(), 0.0],
+        Order::Less => [it.room_mw[0], it.reach_mw[0]],
+        Order::More => [it.room_mw[1], it.reach_mw[1]],
+        Order::Price => [it.price_per_mwh.unwrap_or(f64::NEG_INFINITY), 0.0],
     };
     let sum = |pick: &dyn Fn(&AreaPeriod) -> f64| found.iter().map(|it| pick(it.1)).sum::<f64>();
     let row =
@@ -83,12 +97,12 @@ pub fn areas(report: &Report, period: usize, find: &str, by: Order) -> Value {
     table
 }
 
-fn table<T, R: Serialize>(
+fn table<T, Size: PartialOrd, R: Serialize>(
     all: impl Iterator<Item = T>,
-    size: impl Fn(&T) -> f64,
+    size: impl Fn(&T) -> Size,
     row: impl Fn(T) -> R,
 ) -> Value {
     let mut all = Vec::from_iter(all);
-    all.sort_by(|a, b| size(b).total_cmp(&size(a)));
+    all.sort_by(|a, b| size(b).partial_cmp(&size(a)).unwrap_or(Ordering::Equal));
     json!({"count": all.len(), "rows": Vec::from_iter(all.into_iter().take(MOST_ROWS).map(row))})
 }
