@@ -85,8 +85,10 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let fetcher = client.beside(&config.registry)?;
     let metrics = Metrics::default();
     let mut tasks = JoinSet::new();
+    let (latest, ended) = watch::channel(Default::default());
+    let freshness = outputs::Freshness::of(ended);
     serve_locally(
-        &config,
+        (&config, &freshness),
         &fetcher,
         &deliveries,
         &alarms,
@@ -139,10 +141,10 @@ async fn serve(config: Config) -> anyhow::Result<()> {
             tokio::time::sleep(gate::RETRY_PAUSE).await;
         }
     });
-    let (latest, ended) = watch::channel(Default::default());
     if config.outputs.is_some() || config.metrics.is_some() {
         tokio::spawn(
             outputs::Keeper {
+                freshness,
                 folder: config.outputs,
                 metrics: metrics.clone(),
                 client: client.clone(),
@@ -150,7 +152,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
                 alarms: alarms.clone(),
                 threads,
             }
-            .run(ended),
+            .run(),
         );
     }
     let gate = Gate {
@@ -172,7 +174,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
 }
 
 async fn serve_locally(
-    config: &Config,
+    (config, freshness): (&Config, &outputs::Freshness),
     fetcher: &Client,
     deliveries: &Arc<Deliveries>,
     alarms: &Alarms,
@@ -189,7 +191,7 @@ async fn serve_locally(
             .with_context(|| format!("can't listen on {address}"))?;
         let (inlet, routes) = (
             deliveries.inlet.clone(),
-            outputs::routes(config.outputs.clone(), alarms.clone()),
+            outputs::routes(config.outputs.clone(), freshness.clone(), alarms.clone()),
         );
         tasks
             .spawn(async move { _ = documents::api::serve(listener, &token, inlet, routes).await });

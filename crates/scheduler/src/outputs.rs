@@ -1,5 +1,6 @@
 //! Keeps the files of the latest schedule's generation, flows, voltages, violations and security, as CSV and JSON.
 
+use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use serde_json::{Map, Value, json};
 use summary::{Header, Schedule, ScheduleId, Security, Violation};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::alarms::{Alarm, Alarms};
 use crate::deliveries::Deliveries;
@@ -31,6 +32,12 @@ const SECURITY: &str = "security.csv";
 pub const REACTIVE: &str = "reactive.csv";
 /// The topic of the alarm that an earlier cycle's files remain.
 const STALE: &str = "stale outputs";
+const LATE: &str = "late outputs";
+const BEHIND: &str =
+    "the last cycle's outputs have yet to be written, so any files may be an earlier cycle's";
+/// How long a cycle's files may take before that is a fault, and how long a reader waits for them.
+const WRITING: Duration = Duration::from_secs(30);
+const READING: Duration = Duration::from_secs(3);
 const JSON_FORMAT: u32 = 1;
 const PAUSE_AFTER_FAILING: Duration = Duration::from_secs(2);
 
@@ -44,7 +51,49 @@ pub struct Latest {
     pub made: Option<Arc<Schedule>>,
 }
 
+impl Latest {
+    fn name(&self) -> CycleName {
+        (self.cycle, self.id)
+    }
+}
+
+type CycleName = (u64, Option<ScheduleId>);
+
+/// Says whether the files are those of the last cycle.
+#[derive(Clone)]
+pub struct Freshness {
+    latest: watch::Receiver<Latest>,
+    /// The cycle whose files are there, or which is known to have none.
+    kept: watch::Sender<Option<CycleName>>,
+}
+
+impl Freshness {
+    pub fn of(latest: watch::Receiver<Latest>) -> Self {
+        let kept = watch::Sender::default();
+        Self { latest, kept }
+    }
+
+    async fn reached(&self) {
+        let mut kept = self.kept.subscribe();
+        _ = (kept.wait_for(|it| *it == Some(self.latest.borrow().name()))).await;
+    }
+
+    /// A write to a disk that has hung never fails.
+    async fn raise_alarm_while_behind(&self, alarms: &Alarms) -> Infallible {
+        let mut latest = self.latest.clone();
+        while latest.changed().await.is_ok() {
+            if timeout(WRITING, self.reached()).await.is_err() {
+                alarms.fail(LATE, BEHIND.into());
+                self.reached().await;
+                alarms.clear(LATE);
+            }
+        }
+        std::future::pending().await
+    }
+}
+
 pub struct Keeper {
+    pub freshness: Freshness,
     pub folder: Option<PathBuf>,
     pub metrics: Metrics,
     pub client: Client,
@@ -55,7 +104,14 @@ pub struct Keeper {
 
 impl Keeper {
     /// Whenever a cycle ends, replaces the files with its schedule's, or removes them if it has none.
-    pub async fn run(self, mut latest: watch::Receiver<Latest>) {
+    pub async fn run(self) {
+        tokio::select! {
+            () = self.keep(self.freshness.latest.clone()) => {}
+            never = self.freshness.raise_alarm_while_behind(&self.alarms) => match never {},
+        }
+    }
+
+    async fn keep(&self, mut latest: watch::Receiver<Latest>) {
         while latest.changed().await.is_ok() {
             let wanted = latest.borrow_and_update().clone();
             self.alarms.clear(REACTIVE);
@@ -69,6 +125,8 @@ impl Keeper {
                     let text =
                         format!("can't remove outputs that may be an earlier cycle's: {error}");
                     self.alarms.fail(STALE, text);
+                } else {
+                    self.freshness.kept.send_replace(Some(wanted.name()));
                 }
                 sleep(PAUSE_AFTER_FAILING).await;
                 latest.mark_changed();
@@ -90,6 +148,7 @@ impl Keeper {
         };
         schedule.iter().for_each(|it| self.metrics.record(it));
         let Some(outputs) = &self.folder else {
+            self.freshness.kept.send_replace(Some(latest.name()));
             return Ok(());
         };
         let schedule = schedule.filter(|it| it.grid().is_some());
@@ -100,6 +159,7 @@ impl Keeper {
         };
         spawn_blocking(work).await??;
         self.alarms.clear(STALE);
+        self.freshness.kept.send_replace(Some(latest.name()));
         match schedule.filter(|it| {
             it.findings()
                 .is_some_and(|it| it.security.contingencies > 0)
@@ -299,17 +359,24 @@ fn security_csv(header: &Header, security: &Security) -> anyhow::Result<Vec<u8>>
 }
 
 /// `GET /outputs/NAME`.
-pub fn routes(folder: Option<PathBuf>, alarms: Alarms) -> Router {
+pub fn routes(folder: Option<PathBuf>, freshness: Freshness, alarms: Alarms) -> Router {
     let read = |extract::Path(name): extract::Path<String>| async move {
         if let Some(stale) = alarms.raised().get(STALE) {
             return Err((StatusCode::SERVICE_UNAVAILABLE, stale.text.clone()));
         }
         let missing = || (StatusCode::NOT_FOUND, String::new());
         let is_output = names().any(|it| it == name);
-        let folder = folder.filter(|_| is_output).ok_or_else(missing)?;
-        tokio::fs::read(folder.join(name))
+        let file = folder.filter(|_| is_output).ok_or_else(missing)?.join(name);
+        // With no such file, there is nothing old to serve before this process has heard of a cycle.
+        let is_unheard = freshness.latest.borrow().cycle == 0;
+        if is_unheard && !tokio::fs::try_exists(&file).await.unwrap_or(true) {
+            return Err(missing());
+        }
+        let behind = |_| (StatusCode::SERVICE_UNAVAILABLE, BEHIND.into());
+        timeout(READING, freshness.reached())
             .await
-            .map_err(|_| missing())
+            .map_err(behind)?;
+        tokio::fs::read(file).await.map_err(|_| missing())
     };
     Router::new().route("/outputs/{name}", get(read))
 }
