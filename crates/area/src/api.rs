@@ -101,7 +101,7 @@ async fn events(State(station): State<Arc<StationRunner>>) -> impl IntoResponse 
         .merge(schedules)
         .merge(statuses)
         .map(Ok::<_, Infallible>);
-    Sse::new(events).keep_alive(KeepAlive::default())
+    Sse::new(events).keep_alive(KeepAlive::new().interval(pool::routes::BEAT))
 }
 
 type Measure = fn(&Status) -> f64;

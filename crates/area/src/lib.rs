@@ -162,7 +162,7 @@ async fn serve_as(
     };
     let report = async {
         match member {
-            Some(_) => pooled::report(&station).await,
+            Some(_) => pooled::keep_in_touch(&station).await,
             None => std::future::pending().await,
         }
     };

@@ -2,9 +2,11 @@
 
 use std::convert::Infallible;
 use std::io::Write;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use agent::Site;
 use axum::Router;
 use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, State};
@@ -14,7 +16,11 @@ use pool::routes;
 use protocol::Client;
 use station::Config;
 use station::state::TICK;
-use tokio::time::sleep;
+use station::status::MACHINE;
+use tokio::io::AsyncReadExt;
+use tokio::net::unix::pipe;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use crate::runner::telecontrol::RequestServer;
 use crate::runner::{Remote, StationRunner, hand_over};
@@ -23,6 +29,9 @@ use crate::runner::{Remote, StationRunner, hand_over};
 const HANDING_OVER: Duration = Duration::from_secs(20);
 /// Lets a burst of changes pass.
 const SETTLING: Duration = Duration::from_millis(50);
+/// A little over a [`routes::BEAT`], and how many such waits in a row mean that its machine has hung.
+const MISSED_AFTER: Duration = Duration::from_millis(1250);
+const MOST_MISSED: u64 = 4;
 
 pub struct Own {
     pub area: String,
@@ -38,10 +47,12 @@ type Shared = State<Arc<Own>>;
 
 pub fn routes(own: Own) -> Router {
     Router::new()
+        .route(routes::NUMBER, post(number))
         .route(routes::DELIVER, post(deliver))
         .route(routes::OUTPUTS, get(outputs))
         .route(routes::STANDBY, post(choose_standby))
         .route(routes::HAND_OVER, post(give_up))
+        .route(routes::PASS_ON, post(pass_on))
         .route(routes::RECOVER, post(recover))
         .route(routes::GATEWAY, post(gateway))
         .route(routes::MODEL, get(model))
@@ -49,10 +60,33 @@ pub fn routes(own: Own) -> Router {
         .with_state(own.into())
 }
 
+async fn number(State(own): Shared, body: Bytes) -> Result<Bytes, Failure> {
+    let names: Vec<String> = decode(&body)?;
+    Ok(encode(&own.station.inlet().number(&names).await))
+}
+
 async fn deliver(State(own): Shared, body: Bytes) -> Result<Bytes, Failure> {
-    let files: routes::Files = decode(&body)?;
-    let files = files.into_iter().map(|it| (it.0, it.1[..].into()));
-    Ok(encode(&own.station.inlet().send(files.collect()).await))
+    let (delivery, inlet): (routes::Delivery, _) = (decode(&body)?, own.station.inlet());
+    let litter = |name: &str| inlet.as_litter(name).filter(|_| delivery.is_packed);
+    let litter = Vec::from_iter(delivery.files.iter().map(|it| litter(&it.0)));
+    let meant = delivery
+        .files
+        .iter()
+        .zip(&litter)
+        .filter(|it| it.1.is_none());
+    let meant = meant.map(|((name, bytes), _)| (name.clone(), bytes[..].into()));
+    let answers = inlet.send_as(meant.collect(), &delivery.numbers).await;
+    let mut answers = answers.into_iter();
+    let answer = |((name, _), litter): (&(String, _), _)| match litter {
+        None => answers.next(),
+        // It costs the others nothing, but its sender may have meant it.
+        Some(refusal) => [".csv", ".toml"]
+            .iter()
+            .any(|it| name.ends_with(it))
+            .then_some(refusal),
+    };
+    let answers = Vec::from_iter(delivery.files.iter().zip(litter).map(answer));
+    Ok(encode(&answers))
 }
 
 async fn outputs(State(own): Shared) -> Body {
@@ -62,11 +96,9 @@ async fn outputs(State(own): Shared) -> Body {
         let (mut last, mut has_vouched) = (None, false);
         loop {
             writes.mark_unchanged();
-            // The files that a process finds at its start may be from before a restore.
             has_vouched |= statuses.borrow_and_update().incarnation.is_some();
-            let outputs = station.outputs().await;
-            let is_true = has_vouched || outputs.incarnation.is_none();
-            let is_news = is_true && last.replace(outputs.clone()).as_ref() != Some(&outputs);
+            let outputs = station.outputs(has_vouched).await;
+            let is_news = last.replace(outputs.clone()).as_ref() != Some(&outputs);
             lines.send(is_news.then_some(&outputs)).await;
             tokio::select! {
                 _ = writes.changed() => {}
@@ -88,6 +120,10 @@ async fn give_up(State(own): Shared) -> Result<(), Failure> {
     Ok(())
 }
 
+async fn pass_on(State(own): Shared, machine: String) -> Result<(), Failure> {
+    Ok(own.station.pass_all_to(&machine).await?)
+}
+
 async fn recover(State(own): Shared) -> Result<(), Failure> {
     Ok(own.station.recover()?)
 }
@@ -98,7 +134,7 @@ async fn gateway(State(own): Shared, request: Bytes) -> Bytes {
 
 async fn model(State(own): Shared) -> Result<Bytes, Failure> {
     let folder = own.config.folder.clone();
-    let files = tokio::task::spawn_blocking(move || station::inputs::read_files(&folder));
+    let files = spawn_blocking(move || station::inputs::read_files(&folder));
     let model = routes::Model {
         files: files.await??,
         ties: own.config.ties.clone(),
@@ -106,14 +142,44 @@ async fn model(State(own): Shared) -> Result<Bytes, Failure> {
     Ok(serde_json::to_vec(&model)?.into())
 }
 
+/// Tells its machine how it stands, and listens for that to be there.
+pub async fn keep_in_touch(station: &StationRunner) -> Infallible {
+    tokio::select! {
+        never = report(station) => never,
+        never = watch_machine(station) => never,
+    }
+}
+
+/// Feeds, gateways, readers and the standby all come through the machine's process, but the registry hears this one
+/// directly. So only this one can tell that it is out of reach.
+async fn watch_machine(station: &StationRunner) -> Infallible {
+    let input = std::io::stdin().as_fd().try_clone_to_owned();
+    let Ok(mut beats) = input.and_then(pipe::Receiver::from_owned_fd) else {
+        return std::future::pending().await;
+    };
+    // It counts waits and not time, so a pause of the whole machine counts once.
+    let mut missed = 0;
+    loop {
+        match timeout(MISSED_AFTER, beats.read(&mut [0; 256])).await {
+            Ok(Ok(1..)) => missed = 0,
+            Ok(_) => return std::future::pending().await,
+            Err(_) => missed += 1,
+        }
+        let cause = || "its machine's `flexgate areas` has hung, so nothing can reach it".into();
+        station.fault(MACHINE, (missed >= MOST_MISSED).then(cause));
+    }
+}
+
 /// Writes a line to standard output whenever its standing changes.
-pub async fn report(station: &StationRunner) -> Infallible {
+async fn report(station: &StationRunner) -> Infallible {
     let (mut statuses, mut moves) = (station.status.subscribe(), station.watch_whereabouts());
     let mut last = None;
     loop {
         let standing = Some(station.standing());
         if standing != last {
-            _ = std::io::stdout().write_all(&pool::http::line(standing.as_ref()));
+            // The pipe fills if its machine hangs.
+            let line = pool::http::line(standing.as_ref());
+            _ = spawn_blocking(move || std::io::stdout().write_all(&line)).await;
             last = standing;
         }
         tokio::select! {

@@ -13,7 +13,7 @@ pub enum Answer {
     Pending(String),
     /// Its revision has other bytes, or higher ones replaced all of it before it came.
     Conflict(String),
-    /// Only another copy can number a plain name.
+    /// Only another copy can number a plain name, or it came with a number that has been passed.
     Elsewhere(String),
     Invalid(String),
     /// It may or may not be kept, so it must be sent again.

@@ -2,15 +2,14 @@
 
 mod commands;
 mod config;
+mod log;
 mod privacy;
 mod proving;
 mod saved;
 
-use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
-use tracing_subscriber::EnvFilter;
 
 /// Certified flexibility summaries, exchanged between distribution areas and a scheduler.
 #[derive(Parser)]
@@ -25,27 +24,12 @@ struct Cli {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    start_logging(cli.log_json);
+    let _log = log::Log::start(cli.log_json, cli.command.runs_for_good());
     match cli.command.run(cli.log_json) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            writeln!(std::io::stderr(), "error: {error:#}").ok();
+            log::write(format!("error: {error:#}\n").as_bytes());
             ExitCode::FAILURE
         }
-    }
-}
-
-fn start_logging(json: bool) {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,openraft=off".into());
-    let logs = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        // It would report a failed write on the same stream, and panic when that failed too.
-        .log_internal_errors(false)
-        .with_ansi(std::io::stderr().is_terminal());
-    if json {
-        logs.json().init();
-    } else {
-        logs.init();
     }
 }

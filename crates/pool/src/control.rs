@@ -54,6 +54,13 @@ impl Control {
         self.call(request).await.map(drop)
     }
 
+    /// Fails until the copy on `heir` has all that the one on `machine` holds.
+    pub async fn pass_on(&self, machine: &str, area: &str, heir: &str) -> Result<()> {
+        let route = routes::of_copy(area, routes::PASS_ON);
+        let request = http::post(&routes::of_machine(machine, &route), heir.to_owned());
+        self.call(request).await.map(drop)
+    }
+
     /// Lets this machine's copy claim the area, though the registry names others.
     pub async fn recover(&self, area: &str) -> Result<()> {
         let request = http::post(&routes::of_copy(area, routes::RECOVER), ());

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use documents::api::TOKEN_FILE;
 use protocol::pair::Stream;
 use protocol::pki;
+use rustls::AlertDescription::NoApplicationProtocol;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -20,7 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 pub const KEY: &str = "pool.key";
 const NAME: &str = "pool.flexgate";
 /// A change in what machines say to each other needs a new one.
-const PROTOCOL: &[u8] = b"flexgate-pool-1";
+const PROTOCOL: &[u8] = b"flexgate-pool-2";
 
 #[derive(Clone)]
 pub struct Key {
@@ -85,6 +86,12 @@ impl Key {
                 ) =>
             {
                 anyhow::anyhow!("it has another {KEY}")
+            }
+            Some(cause)
+                if cause.downcast_ref()
+                    == Some(&rustls::Error::AlertReceived(NoApplicationProtocol)) =>
+            {
+                anyhow::anyhow!("it runs another version of flexgate")
             }
             _ => error.into(),
         });

@@ -68,8 +68,21 @@ impl Orders {
         !matches!(self.of_area(area), Order::Stop | Order::Retire)
     }
 
+    pub fn retired(&self) -> impl Iterator<Item = &str> {
+        let retired = self.areas.iter().filter(|it| it.1.1 == Order::Retire);
+        retired.map(|it| &**it.0)
+    }
+
     pub fn order_area(&mut self, area: &str, order: Order) {
         give(&mut self.areas, area, order);
+    }
+
+    /// A move is planned from what its giver has seen, so it outranks only that. It never starts an area.
+    pub fn order_move(&mut self, area: &str, active: String, standby: Option<String>) {
+        if self.lets_run(area) {
+            let own = self.areas.entry(area.into()).or_default();
+            *own = (own.0 + 1, Order::Move { active, standby });
+        }
     }
 
     pub fn order_machine(&mut self, machine: &str, duty: Duty) {
@@ -102,11 +115,25 @@ impl Orders {
 #[test]
 fn a_move_that_ends_undoes_no_later_stop_and_never_comes_back() {
     let mut moving = Orders::default();
-    let (active, standby) = ("m".into(), None);
-    moving.order_area("a", Order::Move { active, standby });
+    moving.order_move("a", "m".into(), None);
     let (mut ended, mut stopped) = (moving.clone(), moving.clone());
     ended.end_move("a");
     stopped.order_area("a", Order::Stop);
     assert!(!ended.merge(&moving) && *ended.of_area("a") == Order::Run);
     assert!(!stopped.merge(&ended) && ended.merge(&stopped) && ended == stopped);
+}
+
+#[test]
+fn a_move_undoes_no_stop_whether_or_not_it_has_heard_of_that() {
+    for order in [Order::Stop, Order::Retire] {
+        let mut seen = Orders::default();
+        seen.order_area("a", Order::Run);
+        let mut stopped = seen.clone();
+        stopped.order_area("a", order.clone());
+        for mut moving in [seen, stopped.clone()] {
+            moving.order_move("a", "m".into(), None);
+            moving.merge(&stopped);
+            assert_eq!(*moving.of_area("a"), order);
+        }
+    }
 }

@@ -14,6 +14,8 @@ use crate::settings::OWN;
 pub const LEFT: &str = ".left";
 const LEFT_FOR: Duration = Duration::from_hours(7 * 24);
 pub const RETIRED: &str = ".retired";
+/// No output is for a time that is further ahead.
+const ROWS_LAST: Duration = Duration::from_hours(24);
 /// Where a new area waits while it is sent, so that nothing more is put in it.
 const OUTGOING: &str = "outgoing";
 const INCOMING: &str = "incoming";
@@ -134,15 +136,26 @@ pub fn put_away(folder: &Path, top: &Path, shelf: &str, area: &str) -> Result<()
     rename(folder, &top.join(shelf).join(format!("{area}.{now}")))
 }
 
-pub fn prune(top: &Path) {
-    let is_old = |path: &Path| {
-        let left = path.extension()?.to_str()?.parse().ok()?;
-        let age = (SystemTime::UNIX_EPOCH + Duration::from_millis(left)).elapsed();
-        Some(age.ok()? > LEFT_FOR)
+/// The folders that have been put there, each with its age.
+fn shelved(top: &Path, shelf: &str) -> impl Iterator<Item = (Duration, PathBuf)> {
+    let with_age = |path: PathBuf| {
+        let time = Duration::from_millis(path.extension()?.to_str()?.parse().ok()?);
+        let age = (SystemTime::UNIX_EPOCH + time).elapsed();
+        Some((age.unwrap_or_default(), path))
     };
-    let folders = top.join(LEFT).read_dir().into_iter().flatten().flatten();
-    for folder in folders.filter(|it| is_old(&it.path()) == Some(true)) {
-        fs::remove_dir_all(folder.path()).ok();
+    let folders = top.join(shelf).read_dir().into_iter().flatten().flatten();
+    folders.map(|it| it.path()).filter_map(with_age)
+}
+
+/// A retired area's folder, while someone may still have rows from it.
+pub fn just_retired(top: &Path, area: &str) -> Option<PathBuf> {
+    let own = shelved(top, RETIRED).filter(|it| it.1.file_stem() == Some(area.as_ref()));
+    own.min().filter(|it| it.0 < ROWS_LAST).map(|it| it.1)
+}
+
+pub fn prune(top: &Path) {
+    for (_, folder) in shelved(top, LEFT).filter(|it| it.0 > LEFT_FOR) {
+        fs::remove_dir_all(folder).ok();
     }
 }
 

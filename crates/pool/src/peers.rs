@@ -162,8 +162,7 @@ impl Peers {
                 let Ok(Some(report)) = answer else {
                     return is_news;
                 };
-                Arc::make_mut(&mut view.orders).merge(&report.orders);
-                sight.report = report.into();
+                view.take_report(&machine, report);
                 true
             });
             sleep(pause).await;

@@ -30,6 +30,8 @@ pub struct Outputs {
     /// `now.csv` and `running.csv`. Each is empty if there is none.
     pub now: String,
     pub running: String,
+    /// Whether its process has named that incarnation. Files that it only found may be from before a restore.
+    pub is_vouched: bool,
 }
 
 /// An area's folder on one machine.

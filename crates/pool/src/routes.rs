@@ -11,13 +11,17 @@ pub const BEAT: Duration = Duration::from_secs(1);
 /// After this long without one, its source counts as lost.
 pub const SILENCE: Duration = Duration::from_secs(3);
 
-/// Takes [`Files`] all or none, and gives an answer for each.
+/// Takes names, and gives what the plain ones among them would now be numbered as, or why they can't be.
+pub const NUMBER: &str = "/pool/number";
+/// Takes a [`Delivery`] all or none, and gives an answer for each file that it doesn't pass over.
 pub const DELIVER: &str = "/pool/deliver";
 /// Streams [`crate::Outputs`].
 pub const OUTPUTS: &str = "/pool/outputs";
 /// Makes the machine that the body names the standby.
 pub const STANDBY: &str = "/pool/standby";
 pub const HAND_OVER: &str = "/pool/hand-over";
+/// Fails until the copy on the machine that the body names has all that this one holds.
+pub const PASS_ON: &str = "/pool/pass-on";
 pub const RECOVER: &str = "/pool/recover";
 /// Carries a gateway's request.
 pub const GATEWAY: &str = "/pool/gateway";
@@ -26,6 +30,15 @@ pub const MODEL: &str = "/pool/model";
 
 /// Each with its name.
 pub type Files = Vec<(String, Bytes)>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Delivery {
+    pub files: Files,
+    /// From [`NUMBER`]. A plain file is taken only if that is still its number.
+    pub numbers: Vec<documents::Name>,
+    /// Whether they were packed from a folder, which may have other files too.
+    pub is_packed: bool,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Model {
@@ -48,6 +61,12 @@ pub(crate) const SPEED: &str = "/speed";
 /// Has every machine do so, and gives a [`crate::View`] with the outcomes.
 pub(crate) const SPEEDS: &str = "/speeds";
 pub(crate) const COPIES: &str = "/copies";
+pub(crate) const MACHINES: &str = "/machines";
+
+/// Where a machine passes a request on to another.
+pub(crate) fn of_machine(machine: &str, route: &str) -> String {
+    format!("{MACHINES}/{machine}{route}")
+}
 
 /// Where a machine passes a request on to its copy of an area.
 pub fn of_copy(area: &str, route: &str) -> String {

@@ -2,11 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use station::state::Homes;
+use tokio::time::Instant;
 
-use crate::{Copy, Duty, Orders, Report, Standing};
+use crate::{Copy, Duty, Order, Orders, Report, Standing};
+
+/// Far longer than a machine that counts as up takes to report a folder that it has got.
+const ON_ITS_WAY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sight {
@@ -28,9 +33,31 @@ pub struct View {
     pub own: String,
     pub machines: BTreeMap<String, Sight>,
     pub orders: Arc<Orders>,
+    /// The areas that have just gone from some machine's report, and when.
+    #[serde(skip)]
+    pub departures: Arc<BTreeMap<String, Instant>>,
 }
 
 impl View {
+    pub(crate) fn take_report(&mut self, machine: &str, report: Report) {
+        let Some(sight) = self.machines.get_mut(machine) else {
+            return;
+        };
+        Arc::make_mut(&mut self.orders).merge(&report.orders);
+        let before = std::mem::replace(&mut sight.report, report.into());
+        for area in (before.copies.keys()).filter(|it| !sight.report.copies.contains_key(*it)) {
+            let departures = Arc::make_mut(&mut self.departures);
+            departures.retain(|_, since| since.elapsed() < ON_ITS_WAY);
+            departures.insert(area.clone(), Instant::now());
+        }
+    }
+
+    /// Whether one machine has let it go so recently that another's report may have yet to show it.
+    pub(crate) fn may_be_on_its_way(&self, area: &str) -> bool {
+        *self.orders.of_area(area) != Order::Retire
+            && (self.departures.get(area)).is_some_and(|it| it.elapsed() < ON_ITS_WAY)
+    }
+
     pub fn is_up(&self, machine: &str) -> bool {
         self.machines.get(machine).is_some_and(Sight::is_up)
     }

@@ -13,6 +13,8 @@ use summary::Digest;
 
 /// The fault that leaves the devices without orders.
 pub const OUTPUTS: &str = "outputs";
+/// The fault of an area that nothing can reach, since its machine's process has hung.
+pub const MACHINE: &str = "machine";
 /// Listed with the refused files while the registry refuses the newest reading.
 pub const FALLBACK: &str = "fallback";
 /// What an operator must change after an upgrade.

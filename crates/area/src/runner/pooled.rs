@@ -83,8 +83,8 @@ impl StationRunner {
     }
 
     /// What a plant would find in the files. It waits while they are being replaced.
-    pub(crate) async fn outputs(self: &Arc<Self>) -> Outputs {
-        self.blocking(|station| {
+    pub(crate) async fn outputs(self: &Arc<Self>, is_vouched: bool) -> Outputs {
+        self.blocking(move |station| {
             let has_lost_running = station.step(State::has_lost_running);
             let (_writing, folder) = (lock(&station.is_stopped), &station.outputs);
             let is_written = station.instructed.borrow().is_none();
@@ -94,6 +94,7 @@ impl StationRunner {
                 incarnation: outputs::read_writer(folder),
                 now: is_written.then(now).flatten().unwrap_or_default(),
                 running: running.unwrap_or_default(),
+                is_vouched,
             }
         })
         .await

@@ -97,7 +97,7 @@ impl Inlet {
                 let late = Answer::Unsaved("it waited too long, so send it again".into());
                 files.into_iter().map(|it| (it.0, late.clone())).collect()
             }
-            false => self.send_named(files).await,
+            false => self.send_named(files, None).await,
         };
         offload(disk, move |disk| {
             ANSWERS.save(disk, &format!("{entry}{ACK}"), &answers)

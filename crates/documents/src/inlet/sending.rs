@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::{Inlet, wait_awake};
-use crate::{Answer, Document, Name, Sent, check_size};
+use crate::{Answer, Document, Holdings, Name, Sent, check_size};
 
 /// A write to a disk that has hung never fails, so one that takes this long counts as failed.
 const WRITE_PATIENCE: Duration = Duration::from_secs(30);
@@ -39,18 +39,43 @@ impl Drop for Abandoned<'_> {
 impl Inlet {
     /// Takes all of these files or none, and gives an answer for each. A name may be plain.
     pub async fn send(&self, files: Vec<(String, Arc<[u8]>)>) -> Vec<Answer> {
-        let answered = self.send_named(files).await;
+        let answered = self.send_named(files, None).await;
         answered.into_iter().map(|it| it.1).collect()
     }
 
-    /// The same, with the name that each was kept under, or else was sent with.
+    /// What the plain ones among these names would now be numbered as. It reserves nothing.
+    pub async fn number(&self, names: &[String]) -> Result<Vec<Name>, Answer> {
+        self.role.catch_up().await;
+        let _turn = self.turn.lock().await;
+        let holdings = self.received().await;
+        let plain = names.iter().filter_map(|it| match self.parse_name(it) {
+            Ok(Sent::Plain(file)) => Some(self.next_name(&holdings, &file)),
+            _ => None,
+        });
+        plain.collect()
+    }
+
+    /// As [`Self::send`], for a relay that may give up while its request is still on the way. If a plain file's
+    /// [number](Self::number) has been passed since, nothing is taken, and the answer is [`Answer::Elsewhere`].
+    pub async fn send_as(&self, files: Vec<(String, Arc<[u8]>)>, numbers: &[Name]) -> Vec<Answer> {
+        let answered = self.send_named(files, Some(numbers)).await;
+        answered.into_iter().map(|it| it.1).collect()
+    }
+
+    fn next_name(&self, holdings: &Holdings, file: &str) -> Result<Name, Answer> {
+        let revision = self.role.numbering(file)?.next(holdings, file);
+        Ok(Name::new(file, revision))
+    }
+
+    /// Each answer has the name that its file was kept under, or else was sent with.
     pub(super) async fn send_named(
         &self,
         files: Vec<(String, Arc<[u8]>)>,
+        numbers: Option<&[Name]>,
     ) -> Vec<(String, Answer)> {
         let admitted = tokio::select! {
             biased;
-            admitted = self.admit(&files) => admitted,
+            admitted = self.admit(&files, numbers) => admitted,
             () = wait_awake(WRITE_PATIENCE) => Err(unsaved("the disk doesn't answer")),
         };
         let answer = async |Document { id, .. }| {
@@ -68,7 +93,11 @@ impl Inlet {
         answers
     }
 
-    async fn admit(&self, files: &[(String, Arc<[u8]>)]) -> Result<Vec<Document>, Answer> {
+    async fn admit(
+        &self,
+        files: &[(String, Arc<[u8]>)],
+        numbers: Option<&[Name]>,
+    ) -> Result<Vec<Document>, Answer> {
         let files = self.parse(files).map_err(Answer::Invalid)?;
         let mut abandoned = Abandoned {
             inlet: self,
@@ -88,7 +117,12 @@ impl Inlet {
             let name = match name {
                 Sent::Numbered(name) => name.clone(),
                 Sent::Plain(file) => {
-                    Name::new(file, self.role.numbering(file)?.next(&holdings, file))
+                    let name = self.next_name(&holdings, file)?;
+                    if numbers.is_some_and(|it| !it.contains(&name)) {
+                        let cause = format!("{file}: another of that name came first");
+                        return Err(Answer::Elsewhere(cause));
+                    }
+                    name
                 }
             };
             let document = Document::new(name, bytes.clone(), now);

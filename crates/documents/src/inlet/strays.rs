@@ -129,6 +129,15 @@ impl Inlet {
         Ok(())
     }
 
+    /// If the folder would ignore a file of this name, what a sender of it alone would be told.
+    pub fn as_litter(&self, entry: &str) -> Option<crate::Answer> {
+        let (refusal, holdings) = (self.parse_name(entry).err()?, self.kept.holdings());
+        let is_meant = entry.parse::<Name>().is_ok() || self.meant_as(entry, &holdings).is_some();
+        // A folder ignores other folders, but one that was packed a level too high must not pass for empty.
+        (holdings.has_begun() && !is_meant && !entry.contains('/'))
+            .then_some(crate::Answer::Invalid(refusal))
+    }
+
     /// The input that an entry with no marker was probably meant to be.
     fn meant_as(&self, entry: &str, holdings: &Holdings) -> Option<String> {
         let file = match split_revision(entry).filter(|_| !self.role.reads(entry)) {

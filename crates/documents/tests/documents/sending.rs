@@ -34,6 +34,34 @@ async fn a_plain_name_is_above_all_that_is_known_and_below_the_feeds_next() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_relayed_plain_file_replaces_only_what_stood_when_it_was_numbered() {
+    for (later, incarnation) in [
+        (Some("outages.csv"), 1),
+        (Some("outages@4.csv"), 1),
+        (None, 2),
+    ] {
+        let (rig, above) = (Rig::new().await, Revision::FIRST);
+        let run_as = |incarnation| {
+            *rig.role.numbering.lock().unwrap() = Ok(Numbering { incarnation, above });
+        };
+        let (names, late) = (["outages.csv".into()], files(&[("outages.csv", "late")]));
+        run_as(1);
+        let numbers = rig.inlet.number(&names).await.unwrap();
+        run_as(incarnation);
+        if let Some(name) = later {
+            assert_eq!(rig.send(name, "later").await, Answer::Accepted);
+        }
+        let before = held(&rig.kept);
+        let answers = rig.inlet.send_as(late.clone(), &numbers).await;
+        assert!(matches!(answers[..], [Answer::Elsewhere(_)]));
+        assert_eq!(held(&rig.kept), before);
+
+        let numbers = rig.inlet.number(&names).await.unwrap();
+        assert_eq!(rig.inlet.send_as(late, &numbers).await, [Answer::Accepted]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn files_that_are_refused_together_change_nothing() {
     let rig = Rig::new().await;
     *rig.role.numbering.lock().unwrap() = Err(Answer::Elsewhere("there".into()));

@@ -86,6 +86,7 @@ pub fn run_all(args: AllArgs, log_json: bool) -> Result<()> {
         metrics: args.metrics,
         peer: args.peer,
         log_json,
+        log: crate::log::write,
         withdraw: area::withdraw,
     };
     let mut runtime = tokio::runtime::Builder::new_multi_thread();

@@ -95,6 +95,19 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether it is a process of the exchange, on which others wait.
+    pub fn runs_for_good(&self) -> bool {
+        matches!(
+            self,
+            Self::Registry(_)
+                | Self::Scheduler(_)
+                | Self::Area(_)
+                | Self::Areas(_)
+                | Self::Gateway(_)
+                | Self::Console(_)
+        )
+    }
+
     pub fn run(self, log_json: bool) -> anyhow::Result<()> {
         if let Self::Statement(_)
         | Self::Inputs(_)

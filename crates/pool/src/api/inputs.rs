@@ -1,66 +1,106 @@
 //! Passes documents to their areas, wherever those run.
 
-use std::collections::BTreeMap;
-use std::io::Read;
-use std::path::Component;
-
 use anyhow::{Context, Result, anyhow, ensure};
-use axum::body::{Body, Bytes};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use documents::Answer;
+use documents::{Answer, Name};
 use futures::{StreamExt, stream};
+use serde::de::DeserializeOwned;
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
 
+use super::packed::{Lot, MOST_BYTES, unpack};
 use super::{PATIENCE, Shared, absence};
 use crate::http;
 use crate::machine::Machine;
-use crate::routes::{self, Files};
+use crate::routes::{self, Delivery, Files};
 
-const MOST_BYTES: usize = 2 << 30;
 /// An answer may wait 3 s for a machine that is down, so many are sent together.
 const SENT_AT_ONCE: usize = 2048;
-/// A tar file ends with blocks of zeros.
-const END: [u8; 1024] = [0; 1024];
+/// Each area's files are copied for their way, and links may make many of one.
+const BYTES_AT_ONCE: usize = 1 << 30;
 
-/// Each gets an answer. They are taken all or none.
-async fn deliver(machine: &Machine, area: &str, files: Files) -> Vec<Answer> {
-    let (view, count) = (machine.view(), files.len());
-    if let Some(cause) = absence(&view, area) {
-        return vec![Answer::Invalid(cause); count];
+/// One for each file, but for those that the area passes over.
+type Answers = Vec<Option<Answer>>;
+
+/// One machine's copy of an area.
+struct Inlet<'a> {
+    own: &'a Machine,
+    machine: &'a str,
+    area: &'a str,
+}
+
+impl Inlet<'_> {
+    async fn call<T: DeserializeOwned>(&self, route: &str, body: Bytes) -> Result<T, Answer> {
+        let (peers, machine) = (&self.own.peers, self.machine);
+        let request = http::post(&routes::of_copy(self.area, route), body);
+        let call = timeout(PATIENCE, peers.call(machine, request));
+        let reply = tokio::select! {
+            reply = call => reply.context("it doesn't answer").flatten(),
+            () = peers.loss_of(machine) => Err(anyhow!("that machine is down")),
+        };
+        reply.and_then(|it| http::decode(&it)).map_err(|error| {
+            Answer::Unsaved(format!(
+                "send it again, since the copy on {machine} failed: {error:#}"
+            ))
+        })
     }
-    // A plain file that went twice would be numbered twice, perhaps above a later one.
-    let is_numbered = files.iter().all(|it| it.0.contains('@'));
-    let (path, body) = (routes::of_copy(area, routes::DELIVER), http::encode(&files));
+
+    /// A request may arrive long after this has given it up, and after its sender's next. So plain files get their
+    /// numbers before their bytes leave, and get new ones only while their sender still waits.
+    async fn deliver(&self, delivery: &mut Delivery) -> Result<Answers, Answer> {
+        let names = Vec::from_iter(delivery.files.iter().map(|it| it.0.clone()));
+        let mut may_be_plain = names.iter().any(|it| it.parse::<Name>().is_err());
+        let deadline = Instant::now() + PATIENCE;
+        while Instant::now() < deadline {
+            if may_be_plain {
+                let numbers = self.call::<Result<_, _>>(routes::NUMBER, http::encode(&names));
+                delivery.numbers = numbers.await??;
+            }
+            let answers: Answers = self.call(routes::DELIVER, http::encode(delivery)).await?;
+            if !(answers.iter().flatten()).any(|it| matches!(it, Answer::Elsewhere(_))) {
+                return Ok(answers);
+            }
+            may_be_plain = true;
+        }
+        let cause = "others of that name kept coming first, so send it again, or number it";
+        Err(Answer::Unsaved(cause.into()))
+    }
+}
+
+/// They are taken all or none.
+async fn deliver(own: &Machine, area: &str, files: Files, is_packed: bool) -> Answers {
+    let (view, count) = (own.view(), files.len());
+    let for_all = |answer| vec![Some(answer); count];
+    if let Some(cause) = absence(&view, area) {
+        return for_all(Answer::Invalid(cause));
+    }
     let cause = match view.orders.lets_run(area) {
         true => format!("no copy of {area} is in reach, so send it again"),
         false => format!("{area} is stopped"),
     };
-    let mut answers = vec![Answer::Unsaved(cause); count];
-    for inlet in view.inlets(area) {
-        let call = timeout(
-            PATIENCE,
-            machine.peers.call(&inlet, http::post(&path, body.clone())),
-        );
-        let reply = tokio::select! {
-            reply = call => reply.context("it doesn't answer").flatten(),
-            () = machine.peers.loss_of(&inlet) => Err(anyhow!("that machine is down")),
+    let mut answers = for_all(Answer::Unsaved(cause));
+    let mut delivery = Delivery {
+        files,
+        numbers: Vec::new(),
+        is_packed,
+    };
+    for machine in &view.inlets(area) {
+        let inlet = Inlet { own, machine, area };
+        answers = match inlet.deliver(&mut delivery).await {
+            Ok(answers) => answers,
+            Err(Answer::Elsewhere(_)) => for_all(Answer::Unsaved(format!(
+                "no copy runs {area} just now, so send it again, or number it"
+            ))),
+            Err(answer) => for_all(answer),
         };
-        answers = reply
-            .and_then(|it| http::decode(&it))
-            .unwrap_or_else(|error| {
-                let cause = format!("send it again, since the copy on {inlet} failed: {error:#}");
-                vec![Answer::Unsaved(cause); count]
-            });
-        match &answers[0] {
-            Answer::Elsewhere(_) => {
-                let cause = format!("no copy runs {area} just now, so send it again, or number it");
-                answers = vec![Answer::Unsaved(cause); count];
-            }
-            Answer::Unsaved(_) if is_numbered => {}
-            _ => break,
+        // A plain file that may have been kept must not get a second number from another copy.
+        let is_unsaved = |it: &Answer| matches!(it, Answer::Unsaved(_));
+        if !answers.iter().flatten().any(is_unsaved) || !delivery.numbers.is_empty() {
+            break;
         }
     }
     answers
@@ -72,76 +112,21 @@ pub async fn deliver_one(
     body: Body,
 ) -> (StatusCode, String) {
     documents::api::respond(match documents::api::read_body(&name, body).await {
-        Ok(bytes) => deliver(&machine, &area, vec![(name, bytes.into())])
-            .await
-            .remove(0),
+        Ok(bytes) => {
+            let answers = deliver(&machine, &area, vec![(name, bytes.into())], false).await;
+            let answer = answers.into_iter().flatten().next();
+            answer.unwrap_or(Answer::Unsaved("it got no answer".into()))
+        }
         Err(cause) => Answer::Invalid(cause),
     })
 }
 
-/// One area's entries, or why none of them can be taken.
-#[derive(Default)]
-struct Lot {
-    files: Files,
-    flaw: Option<String>,
-}
-
-/// What tools leave beside files, and what a folder's feed would add. The folder ignores these too.
-fn is_litter(path: &str) -> bool {
-    let name = path.rsplit('/').next().unwrap_or(path);
-    path.split('/')
-        .any(|it| it.starts_with('.') && it != ".." || it == "__MACOSX")
-        || ["~", ".part", documents::MARKER, documents::ACK]
-            .iter()
-            .any(|it| name.ends_with(it))
-        || ["Thumbs.db", "desktop.ini"].contains(&name)
-}
-
-fn plain(path: &std::path::Path) -> String {
-    let parts = path.components().filter(|it| *it != Component::CurDir);
-    Vec::from_iter(parts.map(|it| it.as_os_str().to_string_lossy())).join("/")
-}
-
-/// By area. An entry that is in no area's folder goes under an empty name.
-fn unpack(tar: &Bytes) -> Result<BTreeMap<String, Lot>> {
-    let (mut archive, mut all) = (tar::Archive::new(&tar[..]), BTreeMap::<String, Lot>::new());
-    for entry in archive.entries()? {
-        let mut entry = entry?;
-        let (kind, path) = (entry.header().entry_type(), plain(&entry.path()?));
-        if kind.is_dir() || kind.is_pax_global_extensions() || is_litter(&path) {
-            continue;
-        }
-        let (area, name) = path.split_once('/').unwrap_or(("", &path));
-        let mut bytes = Vec::new();
-        entry.read_to_end(&mut bytes)?;
-        ensure!(bytes.len() as u64 == entry.size(), "it ends within {path}");
-        // `tar` packs a file with several names once.
-        let bytes = match entry.link_name()?.map(|it| plain(&it)) {
-            Some(first) => (first.split_once('/').filter(|_| kind.is_hard_link()))
-                .and_then(|(area, name)| all.get(area)?.files.iter().find(|it| it.0 == name))
-                .map(|it| it.1.clone()),
-            None => Some(bytes.into()),
-        };
-        let lot = all.entry(area.into()).or_default();
-        if area.is_empty() {
-            lot.flaw = Some("its path must be AREA/NAME".into());
-        } else if bytes.is_none() {
-            lot.flaw = Some(format!("{name}: it is a link, so pack it with tar -h"));
-        }
-        let file = (name.into(), bytes.unwrap_or_default());
-        if !lot.files.contains(&file) {
-            lot.files.push(file);
-        }
-    }
-    let is_blank = archive.into_inner().iter().all(|it| *it == 0);
-    ensure!(is_blank, "it is damaged, or goes on after its end");
-    ensure!(tar.ends_with(&END), "it is cut short");
-    ensure!(!all.is_empty(), "it has no files");
-    Ok(all)
-}
-
 pub async fn deliver_all(State(machine): Shared, body: Body) -> Response {
     let read = async {
+        ensure!(
+            body.size_hint().lower() <= MOST_BYTES as u64,
+            "it has over 2 GiB"
+        );
         let tar = axum::body::to_bytes(body, MOST_BYTES).await;
         let tar = tar.context("it is cut short, or has over 2 GiB")?;
         tokio::task::spawn_blocking(move || unpack(&tar)).await?
@@ -154,14 +139,19 @@ pub async fn deliver_all(State(machine): Shared, body: Body) -> Response {
         }
     };
     let answers = http::lines(|lines| async move {
-        let (machine, lines) = (&machine, &lines);
-        let answer = |(area, Lot { files, flaw }): (String, Lot)| async move {
-            let names = Vec::from_iter(files.iter().map(|it| it.0.clone()));
-            let answers = match flaw {
-                Some(flaw) => vec![Answer::Invalid(flaw); names.len()],
-                None => deliver(machine, &area, files).await,
+        let (machine, lines, room) = (&machine, &lines, &Semaphore::new(BYTES_AT_ONCE));
+        let answer = |(area, lot): (String, Lot)| async move {
+            let names = Vec::from_iter(lot.files.iter().map(|it| it.0.clone()));
+            let bytes = lot.bytes().min(BYTES_AT_ONCE) as u32;
+            let answers = match lot.flaw {
+                Some(flaw) => vec![Some(Answer::Invalid(flaw)); names.len()],
+                None => {
+                    let _room = room.acquire_many(bytes).await;
+                    deliver(machine, &area, lot.files, true).await
+                }
             };
-            for (name, it) in names.iter().zip(answers) {
+            for (name, answer) in names.iter().zip(answers) {
+                let Some(it) = answer else { continue };
                 let line =
                     json!({"area": area, "name": name, "code": it.code(), "text": it.text()});
                 lines.send(Some(&line)).await;
@@ -172,47 +162,4 @@ pub async fn deliver_all(State(machine): Shared, body: Body) -> Response {
             .await;
     });
     ([(header::CONTENT_TYPE, "application/x-ndjson")], answers).into_response()
-}
-
-#[test]
-fn a_tar_file_is_split_by_area_and_one_that_is_cut_anywhere_delivers_nothing() {
-    let mut tar = tar::Builder::new(Vec::new());
-    for path in [
-        "./a/meter@1.csv",
-        "b/grid/network@2.m",
-        "a/charge@1.csv",
-        "stray",
-        "a/._meter@1.csv",
-        "a/meter@1.csv.ready",
-        "a/meter@1.csv",
-    ] {
-        let mut header = tar::Header::new_gnu();
-        header.set_size(600);
-        tar.append_data(&mut header, path, &[b'x'; 600][..])
-            .unwrap();
-    }
-    let mut link = tar::Header::new_gnu();
-    link.set_entry_type(tar::EntryType::Link);
-    link.set_size(0);
-    tar.append_link(&mut link, "c/meter@1.csv", "./a/meter@1.csv")
-        .unwrap();
-    let tar = Bytes::from(tar.into_inner().unwrap());
-    let all = unpack(&tar).unwrap();
-    let names = all.iter().flat_map(|(area, lot)| {
-        lot.files
-            .iter()
-            .map(move |it| format!("{area} {} {}", it.0, it.1.len()))
-    });
-    let expected = [
-        " stray 600",
-        "a meter@1.csv 600",
-        "a charge@1.csv 600",
-        "b grid/network@2.m 600",
-        "c meter@1.csv 600",
-    ];
-    assert_eq!(Vec::from_iter(names), expected);
-    assert!(unpack(&[&tar[..], &tar].concat().into()).is_err());
-    for end in (0..tar.len() - END.len()).step_by(128) {
-        assert!(unpack(&tar.slice(..end)).is_err(), "{end}");
-    }
 }

@@ -1,8 +1,10 @@
 //! The API that every machine serves for all areas, behind one token.
 
+mod copy_outputs;
 mod events;
 mod inputs;
 mod metrics;
+mod packed;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -52,7 +54,8 @@ async fn status(State(machine): Shared) -> Json<Overview> {
 /// Why nothing is known of an area, unless a machine that may have it has yet to be heard.
 fn absence(view: &View, area: &str) -> Option<String> {
     let is_known = view.is_complete() && view.machines.keys().all(|it| view.is_up(it));
-    (is_known && view.copies(area).next().is_none()).then(|| format!("the pool has no area {area}"))
+    let is_absent = view.copies(area).next().is_none() && !view.may_be_on_its_way(area);
+    (is_known && is_absent).then(|| format!("the pool has no area {area}"))
 }
 
 /// Only the active copy answers. An older one's outputs must not stand in for it.
@@ -98,5 +101,23 @@ mod tests {
     #[test]
     fn a_machine_that_has_just_started_denies_no_area() {
         assert_eq!(absence(&View::default(), "a001"), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_area_is_not_denied_between_two_machines_reports() {
+        let mut view = View::default();
+        let copies = [("a001".into(), crate::Copy::default())].into();
+        view.machines.entry("m1".into()).or_default().contact = Some(Ok(()));
+        view.take_report(
+            "m1",
+            crate::Report {
+                copies,
+                ..Default::default()
+            },
+        );
+        view.take_report("m1", Default::default());
+        assert!(absence(&view, "a001").is_none() && absence(&view, "a002").is_some());
+        tokio::time::advance(Duration::from_mins(1)).await;
+        assert!(absence(&view, "a001").is_some());
     }
 }

@@ -4,7 +4,7 @@ mod processes;
 mod serving;
 mod steering;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -17,6 +17,7 @@ use axum::response::Response;
 use disk::{Format, RealDisk};
 use protocol::pair::{LOCAL, Listener};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sd_notify::NotifyState;
 use serde::{Deserialize, Serialize};
 use station::Standby;
 use tokio::net::UnixListener;
@@ -47,6 +48,8 @@ pub struct Options {
     /// The one other machine of a pair that has no settings.
     pub peer: Option<String>,
     pub log_json: bool,
+    /// Logs a line of an area's. It must not wait.
+    pub log: fn(&[u8]),
     /// Withdraws the outputs of an area that has no process, for that cause.
     pub withdraw: fn(&station::Config, &str),
 }
@@ -89,7 +92,7 @@ impl Membership {
 
 pub struct Machine {
     pub name: String,
-    folder: PathBuf,
+    pub folder: PathBuf,
     options: Options,
     /// Begins its sockets' names, which nobody can take before it.
     secret: u128,
@@ -98,10 +101,12 @@ pub struct Machine {
     /// A folder has come.
     arrived: Notify,
     /// The areas whose folders are being made.
-    unpacking: Mutex<std::collections::BTreeSet<String>>,
+    unpacking: Mutex<BTreeSet<String>>,
     /// The orders that are on the disk.
     saved: Mutex<Arc<Orders>>,
     troubles: std::sync::Mutex<BTreeMap<&'static str, String>>,
+    /// The incarnations that its copies have run as since it started.
+    claims: std::sync::Mutex<BTreeSet<(String, u64)>>,
 }
 
 /// Runs for ever, and starts any area that is added meanwhile. Its processes end with it.
@@ -177,6 +182,16 @@ pub async fn run(folder: &Path, options: Options) -> Result<Infallible> {
         never = machine.keep_settings(), if key.is_some() => Ok(never),
         never = machine.keep_running(&program) => Ok(never),
         never = machine.keep_steering() => Ok(never),
+        never = feed_watchdog() => Ok(never),
+    }
+}
+
+/// A service manager restarts a machine's process that has hung, since no area can be reached without it.
+async fn feed_watchdog() -> Infallible {
+    loop {
+        // A manager that doesn't read must not hold anything up.
+        _ = spawn_blocking(|| sd_notify::notify(false, &[NotifyState::Watchdog])).await;
+        sleep(TICK).await;
     }
 }
 
@@ -250,6 +265,7 @@ impl Machine {
             arrived: Notify::new(),
             unpacking: Mutex::default(),
             troubles: Default::default(),
+            claims: Default::default(),
             name,
             folder,
             options,
@@ -258,6 +274,11 @@ impl Machine {
 
     pub fn view(&self) -> View {
         self.peers.view.borrow().clone()
+    }
+
+    pub fn has_claimed(&self, area: &str, incarnation: u64) -> bool {
+        let claims = self.claims.lock().expect("no holder panics");
+        claims.contains(&(area.into(), incarnation))
     }
 
     fn socket(&self, area: &str) -> String {

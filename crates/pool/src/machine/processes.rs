@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
@@ -12,8 +12,8 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::{Child, Command};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{Child, ChildStdin, Command};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -189,9 +189,11 @@ impl Machine {
         let mut standings = BufReader::new(child.stdout.take().expect("it is piped")).lines();
         let (mut views, mut settings) =
             (self.peers.view.subscribe(), self.peers.settings.subscribe());
+        let mut beating = std::pin::pin!(keep_beating(child.stdin.take().expect("it is piped")));
         let mut last_line = String::new();
         let end = loop {
             tokio::select! {
+                never = &mut beating => match never {},
                 line = log.next_segment() => match line {
                     Ok(Some(line)) => {
                         last_line = String::from_utf8_lossy(&line).into();
@@ -201,7 +203,7 @@ impl Machine {
                 },
                 Ok(Some(line)) = standings.next_line() => match serde_json::from_str::<Standing>(&line) {
                     Ok(standing) if standing.has_left => break End::Left,
-                    Ok(standing) => self.change_copy(area, |it| (it.standing, it.failure) = (Some(standing), None)),
+                    Ok(standing) => self.take_standing(area, standing),
                     Err(_) => {}
                 },
                 _ = views.changed() => if !views.borrow().orders.lets_run(area) {
@@ -226,12 +228,20 @@ impl Machine {
         Ok(end)
     }
 
+    fn take_standing(&self, area: &str, standing: Standing) {
+        let claim = standing.incarnation.map(|it| (area.to_owned(), it));
+        self.claims.lock().expect("no holder panics").extend(claim);
+        self.change_copy(area, |it| {
+            (it.standing, it.failure) = (Some(standing), None)
+        });
+    }
+
     fn pass_on_log(&self, area: &str, line: &str) {
         let line = match line.strip_prefix('{').filter(|_| self.options.log_json) {
             Some(fields) => format!("{{\"area\":{},{fields}\n", serde_json::json!(area)),
             None => format!("{area} {line}\n"),
         };
-        io::stderr().write_all(line.as_bytes()).ok();
+        (self.options.log)(line.as_bytes());
     }
 
     /// An area that has never run goes to the machine with the fewest, before it starts.
@@ -325,10 +335,19 @@ impl Nursery {
     }
 }
 
+/// Shows an area that it is in reach. This runs in the task that passes its connections on, and by the timers of the
+/// threads that serve the API, so it stops if either hangs.
+async fn keep_beating(mut input: ChildStdin) -> Infallible {
+    loop {
+        _ = input.write_all(b"\n").await;
+        sleep(routes::BEAT).await;
+    }
+}
+
 #[allow(unsafe_code)]
 fn spawn(mut command: Command) -> io::Result<Child> {
     // SAFETY: it makes one system call, and allocates nothing.
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-    command.stdin(Stdio::null()).stdout(Stdio::piped());
+    command.stdin(Stdio::piped()).stdout(Stdio::piped());
     command.stderr(Stdio::piped()).kill_on_drop(true).spawn()
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, anyhow};
 use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::http::Uri;
 use axum::response::Response;
 use axum::routing::{any, get, post};
 use futures::future::join_all;
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 
 use super::Machine;
 use crate::http::{self, Failure};
-use crate::routes::{BEAT, COPIES, EVENTS, ORDERS, PARCEL, REPORT, SPEED, SPEEDS, VIEW};
+use crate::routes::{BEAT, COPIES, EVENTS, MACHINES, ORDERS, PARCEL, REPORT, SPEED, SPEEDS, VIEW};
 use crate::{Order, Orders, Speed, api, parcel};
 
 type Shared = State<Arc<Machine>>;
@@ -24,6 +25,7 @@ pub fn routes(machine: &Arc<Machine>) -> Router {
         .route(&format!("{REPORT}/{{seen}}"), get(report))
         .route(&format!("{PARCEL}/{{area}}"), post(take_parcel))
         .route(&format!("{COPIES}/{{area}}/{{*route}}"), any(pass_on))
+        .route(&format!("{MACHINES}/{{name}}/{{*route}}"), post(forward))
         .route(EVENTS, get(api::events_of_machine))
         .route(VIEW, get(view))
         .route(SPEED, post(measure))
@@ -90,6 +92,18 @@ async fn take_parcel(
         unpacked?
     };
     Ok(tokio::spawn(unpack).await??)
+}
+
+async fn forward(
+    State(machine): Shared,
+    Path((name, _)): Path<(String, String)>,
+    uri: Uri,
+    body: Bytes,
+) -> Result<Bytes, Failure> {
+    // The rest of the path stays encoded.
+    let route = (uri.path()).strip_prefix(&crate::routes::of_machine(&name, ""));
+    let request = http::post(route.unwrap_or_default(), body);
+    Ok(machine.peers.call(&name, request).await?)
 }
 
 async fn pass_on(

@@ -270,11 +270,23 @@ fn tuned(stream: TcpStream) -> io::Result<Stream> {
 /// Reaches whatever has that name at a machine's port.
 pub async fn dial(address: &str, area: &str) -> Result<Stream> {
     let mut stream = match address.strip_prefix(LOCAL) {
-        Some(path) => Box::new(limited(UnixStream::connect(path)).await?),
+        Some(path) => Box::new(limited(connect_locally(path)).await?),
         None => tuned(limited(TcpStream::connect(address)).await?)?,
     };
     stream.write_all(format!("{area}\n").as_bytes()).await?;
     Ok(stream)
+}
+
+/// A socket's path may have only 107 bytes, and an area's folder may have a longer name.
+async fn connect_locally(path: &str) -> io::Result<UnixStream> {
+    use std::os::fd::AsRawFd;
+    match path.rsplit_once('/').filter(|_| path.len() > 100) {
+        Some((folder, name)) => {
+            let folder = std::fs::File::open(folder)?;
+            UnixStream::connect(format!("/proc/self/fd/{}/{name}", folder.as_raw_fd())).await
+        }
+        None => UnixStream::connect(path).await,
+    }
 }
 
 pub async fn read_name(stream: &mut Stream) -> Result<String> {

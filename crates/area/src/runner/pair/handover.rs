@@ -14,6 +14,7 @@ use ledger::Cycle;
 use protocol::Client;
 use protocol::calls::Span;
 use station::state::{State, TICK};
+use station::status::MACHINE;
 use summary::Basis;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -128,12 +129,18 @@ async fn foresee_gate(client: &Client, open: &Cycle) -> Result<Option<Timestamp>
 }
 
 impl StationRunner {
-    /// The registry still hears a copy whose disk is full, or which has missed an input.
+    fn is_out_of_reach(&self) -> bool {
+        self.status.borrow().cannot_save(MACHINE)
+    }
+
+    /// The registry still hears a copy whose disk is full, which has missed an input, or which is out of reach.
     pub(super) async fn give_way_if_unfit(self: &Arc<Self>, pair: &Pair, token: u64) -> Infallible {
         let (mut status, mut since) = (self.status.subscribe(), None);
         loop {
             let cannot_save = |it| status.borrow_and_update().cannot_save(it);
-            if !["proof", "inputs", OTHERS].into_iter().any(cannot_save)
+            if !["proof", "inputs", OTHERS, MACHINE]
+                .into_iter()
+                .any(cannot_save)
                 && !self.ask(State::is_unfit).await
             {
                 since = None;
@@ -142,7 +149,8 @@ impl StationRunner {
                     .await;
             } else if since.get_or_insert_with(Instant::now).elapsed() >= UNFIT_FOR
                 && lock(&pair.gave_way_at).is_none_or(|it| it.elapsed() > REST)
-                && let Ok(Ok(())) = timeout(UNFIT_FOR, pair.give_way(token)).await
+                && let Ok(Ok(())) =
+                    timeout(UNFIT_FOR, pair.give_way(token, self.is_out_of_reach())).await
             {
                 tracing::warn!("this copy can't do its work, so it gives way to the other");
                 *lock(&pair.gave_way_at) = Some(Instant::now());
@@ -153,9 +161,11 @@ impl StationRunner {
 }
 
 impl Pair {
-    async fn give_way(&self, token: u64) -> Result<()> {
+    /// A copy that is out of reach has failed, so whatever troubles the other, that is better off.
+    async fn give_way(&self, token: u64, is_out_of_reach: bool) -> Result<()> {
         let other = self.ask().await?;
-        ensure!(other.is_candidate && other.trouble.is_none() && !self.lacks_update());
+        let is_fit = other.trouble.is_none() && !self.lacks_update();
+        ensure!(other.is_candidate && (is_fit || is_out_of_reach));
         self.call(Request::GiveWay(vec![token], None)).await
     }
 }

@@ -55,20 +55,8 @@ impl StationRunner {
         if Bug::LeavesUnasked.is_planted() {
             place.change(|it| it.has_left = true);
         }
-        self.share(pair).await?;
-        let (holdings, readings) = (self.kept.holdings(), self.meter_log.history());
-        let ids = holdings.documents().map(|it| it.id.clone());
-        let mut legacy = Legacy {
-            // The named copies' first files stand, whatever this one began with.
-            documents: ids.filter(|it| !first::is_first(it)).collect(),
-            proofs: self.blocking(StationRunner::archived).await?,
-        };
-        for machine in homes.machines() {
-            legacy = pair.call_at(machine, Request::Relieve(legacy)).await?;
-        }
-        for machine in homes.machines() {
-            (pair.call_at::<()>(machine, Request::Readings(readings.clone()))).await?;
-        }
+        let machines = Vec::from_iter(homes.machines());
+        let (holdings, readings) = self.pass_on(pair, &machines).await?;
         // Nothing is awaited between these checks and their outcome.
         let closed = self.kept.close().await;
         pair.check_waiting()?;
@@ -78,6 +66,36 @@ impl StationRunner {
         ensure!(is_same, "it has been given more meanwhile");
         place.change(|it| it.has_left = true);
         Ok(closed)
+    }
+
+    /// Fails until that machine's copy has all that this standby holds. This one stays.
+    pub(crate) async fn pass_all_to(self: &Arc<Self>, machine: &str) -> Result<()> {
+        let pair = self.pooled()?.0;
+        pair.check_waiting()?;
+        self.pass_on(pair, &[machine]).await.map(drop)
+    }
+
+    /// Gives what those machines' copies are then known to have.
+    async fn pass_on(
+        self: &Arc<Self>,
+        pair: &Pair,
+        machines: &[&str],
+    ) -> Result<(Arc<documents::Holdings>, agent::MeterHistory)> {
+        self.share(pair).await?;
+        let (holdings, readings) = (self.kept.holdings(), self.meter_log.history());
+        let ids = holdings.documents().map(|it| it.id.clone());
+        let mut legacy = Legacy {
+            // The named copies' first files stand, whatever this one began with.
+            documents: ids.filter(|it| !first::is_first(it)).collect(),
+            proofs: self.blocking(StationRunner::archived).await?,
+        };
+        for machine in machines {
+            legacy = pair.call_at(machine, Request::Relieve(legacy)).await?;
+        }
+        for machine in machines {
+            (pair.call_at::<()>(machine, Request::Readings(readings.clone()))).await?;
+        }
+        Ok((holdings, readings))
     }
 
     /// It blocks.

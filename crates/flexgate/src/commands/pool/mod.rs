@@ -1,5 +1,7 @@
 //! `flexgate pool`: looks at and orders the machines that `flexgate areas` runs on.
 
+mod drain;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -15,6 +17,8 @@ use super::one_line;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const STARTING: Duration = Duration::from_secs(10);
+/// A machine that takes longer to report counts as down.
+const REPORTING: Duration = pool::routes::SILENCE.saturating_add(pool::routes::BEAT);
 /// How many areas a message names.
 const NAMED: usize = 10;
 
@@ -63,7 +67,7 @@ enum Command {
     Drain {
         /// Its name [default: this machine]
         machine: Option<String>,
-        /// Move its standbys away too, so that it can leave the pool
+        /// Have the others take all that it holds, so that it can leave the pool
         #[arg(long)]
         empty: bool,
     },
@@ -153,7 +157,7 @@ pub fn run(args: Args) -> Result<()> {
                     .await
             }
             Command::Drain { machine, empty } => {
-                pool.drain(&view, known(&view, machine)?, empty).await
+                pool.drain(&view, &known(&view, machine)?, empty).await
             }
             Command::Resume { machine } => {
                 let machine = known(&view, machine)?;
@@ -189,10 +193,14 @@ fn awaited(view: &View, area: &str, usual: &str) -> String {
 impl Pool {
     /// Returns once nothing is left.
     async fn wait(&self, left: impl Fn(&View) -> Vec<String>) -> Result<View> {
+        self.wait_asking(async |view| left(view)).await
+    }
+
+    async fn wait_asking(&self, mut left: impl AsyncFnMut(&View) -> Vec<String>) -> Result<View> {
         let deadline = Instant::now() + self.patience;
         loop {
             let view = self.control.view().await?;
-            let left = left(&view);
+            let left = left(&view).await;
             if left.is_empty() {
                 return Ok(view);
             } else if Instant::now() > deadline {
@@ -233,47 +241,6 @@ impl Pool {
         self.move_all(&view, pool::placement::balance(&view)).await
     }
 
-    async fn drain(&self, view: &View, machine: String, is_for_good: bool) -> Result<()> {
-        let others = view.at_work().filter(|it| *it != machine).count();
-        ensure!(others > 0, "no other machine is at work");
-        ensure!(
-            others > 1 || !is_for_good,
-            "two other machines must be at work. To keep only one, drain {machine} without --empty, and then take it out of pool.toml"
-        );
-        let duty = if is_for_good {
-            Duty::Empty
-        } else {
-            Duty::Drain
-        };
-        self.give(view, |it| it.order_machine(&machine, duty))
-            .await?;
-        let left = |view: &View| {
-            let is_left = |area: &&str| {
-                let copy = view.copy(&machine, area).filter(|_| view.is_up(&machine));
-                let is_active = copy.is_some_and(|it| {
-                    it.is_moving || it.standing.iter().any(|it| it.incarnation.is_some())
-                });
-                let homes = view.homes(area).filter(|it| it.has(&machine));
-                match is_for_good {
-                    true => copy.is_some() || homes.is_some(),
-                    false => is_active || homes.is_some_and(|it| it.active == machine),
-                }
-            };
-            let left = view.areas().into_iter().filter(is_left);
-            let describe = |area| match view.orders.lets_run(area) {
-                true => awaited(view, area, "it has yet to move"),
-                false => format!("{area}: it is stopped, so start or retire it"),
-            };
-            left.map(describe).collect()
-        };
-        self.wait(left).await?;
-        match is_for_good {
-            true => println!("{machine} has no area left: stop it, and take it out of pool.toml"),
-            false => println!("{machine} runs no area, and can be stopped"),
-        }
-        Ok(())
-    }
-
     async fn move_one(
         &self,
         view: &View,
@@ -306,7 +273,7 @@ impl Pool {
     ) -> Result<()> {
         let order = |orders: &mut Orders| {
             for (area, (active, standby)) in moves.clone() {
-                orders.order_area(&area, Order::Move { active, standby });
+                orders.order_move(&area, active, standby);
             }
         };
         self.give(view, order).await?;
@@ -319,17 +286,29 @@ impl Pool {
                 .map(|it| awaited(view, it, "it has yet to move"))
                 .collect()
         };
-        let view = self.wait(left).await?;
-        let is_there = |area: &str, (active, standby): &pool::placement::Pair| {
+        let mut view = self.wait(left).await?;
+        let is_there = |view: &View, area: &str, (active, standby): &pool::placement::Pair| {
             (view.homes(area)).is_some_and(|it| {
                 it.active == *active && (standby.is_none() || it.standby == *standby)
             })
         };
-        let missed = moves.iter().filter(|it| !is_there(it.0, it.1));
-        let missed = Vec::from_iter(missed.map(|it| &**it.0)).join(", ");
+        // A third machine may tell of an order's end before the area's own has told of the move.
+        let deadline = Instant::now() + REPORTING;
+        while Instant::now() < deadline && !moves.iter().all(|it| is_there(&view, it.0, it.1)) {
+            sleep(LOOK_EVERY).await;
+            view = self.control.view().await?;
+        }
+        let missed = moves.iter().filter(|it| !is_there(&view, it.0, it.1));
+        let (missed, stopped): (Vec<_>, Vec<_>) =
+            (missed.map(|it| &**it.0)).partition(|it| view.orders.lets_run(it));
+        let (missed, stopped) = (missed.join(", "), stopped.join(", "));
         ensure!(
             missed.is_empty(),
             "these didn't move, and the logs of their machines say why: {missed}"
+        );
+        ensure!(
+            stopped.is_empty(),
+            "these didn't move, since they were stopped meanwhile: {stopped}"
         );
         println!("areas moved: {}", moves.len());
         Ok(())
@@ -348,10 +327,15 @@ impl Pool {
                 .for_each(|it| all.order_area(it, order.clone()))
         })
         .await?;
+        let is_overruled = |view: &View, area: &str| match order {
+            Order::Run => !view.orders.lets_run(area),
+            _ => *view.orders.of_area(area) != order,
+        };
         let left = |view: &View| {
             let is_left = |area: &&String| {
                 let mut copies = view.copies(area).filter(|it| view.is_up(it.0));
                 match order {
+                    _ if is_overruled(view, area) => false,
                     Order::Stop => copies.any(|it| it.1.has_process),
                     Order::Retire => copies.next().is_some(),
                     _ => copies.next().is_some() && view.running(area).is_none(),
@@ -364,7 +348,9 @@ impl Pool {
                 .collect()
         };
         let view = self.wait(left).await?;
-        for area in areas {
+        let (overruled, done): (Vec<_>, Vec<_>) =
+            (areas.iter().map(|it| &**it)).partition(|it| is_overruled(&view, it));
+        for area in done {
             let state = match (&order, view.running(area)) {
                 (Order::Stop, _) => "is stopped".into(),
                 (Order::Retire, _) => "is retired".into(),
@@ -376,6 +362,11 @@ impl Pool {
         for machine in view.machines.keys().filter(|it| !view.is_up(it)) {
             println!("{machine} is out of reach, and obeys once it hears another machine");
         }
+        let overruled = overruled.join(", ");
+        ensure!(
+            overruled.is_empty(),
+            "a later order stands instead for {overruled}"
+        );
         Ok(())
     }
 
@@ -391,12 +382,19 @@ impl Pool {
                 sleep(LOOK_EVERY).await;
             }
         }
-        let left = |view: &View| {
-            let down = areas.iter().filter(|it| view.running(it).is_none());
-            down.map(|it| format!("{it}: the registry has yet to let it run"))
-                .collect()
+        // It is asked again, since it may have yet to hear that it isn't named, or may restart.
+        let left = async |view: &View| {
+            let mut left = Vec::new();
+            for area in areas.iter().filter(|it| view.running(it).is_none()) {
+                let refusal = self.control.recover(area).await.err();
+                let usual = || "the registry has yet to let it run".into();
+                let cause = refusal.map_or_else(usual, |it| format!("{it:#}"));
+                left.push(format!("{area}: {cause}"));
+            }
+            left
         };
-        self.wait(left).await?;
+        let waited = self.wait_asking(left).await;
+        waited.context("repeat this once that is mended")?;
         println!(
             "areas recovered: {}. `flexgate pool status` shows any documents that they lack",
             areas.len()
