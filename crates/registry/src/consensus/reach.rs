@@ -77,6 +77,13 @@ impl Reach {
         lost.map(|(&id, _)| id).collect()
     }
 
+    /// Whether that replica can call all that this one can, and more.
+    pub fn is_outdone_by(&self, id: ReplicaId) -> bool {
+        let own = self.lost();
+        let theirs = self.probed().outlooks.get(&id).map(|it| it.lost.clone());
+        theirs.is_some_and(|it| it.len() < own.len() && it.is_subset(&own))
+    }
+
     /// The best log of the voters that have no leader. Any other replica may hold a rehearsal's.
     pub fn best_unled(
         &self,

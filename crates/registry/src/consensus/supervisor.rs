@@ -1,5 +1,5 @@
 //! Watches a running Raft: stands for election when no leader is heard or a new boot has made its
-//! ballot void, and notices a failure.
+//! ballot void, gives way when nothing commits, and notices a failure.
 
 use std::convert::Infallible;
 use std::io;
@@ -11,8 +11,9 @@ use openraft::errors::Fatal;
 use openraft::raft::VoteRequest;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use super::reach::PROBE_EVERY;
 use super::{LEASE, LogId, Node, Raft, Types, Vote, addresses_of, ballot_of, position_of};
 use crate::peers::Peers;
 use crate::rule::{Ballot, ReplicaId};
@@ -23,6 +24,9 @@ const STAGGER: Duration = Duration::from_millis(25);
 const TRY_EVERY: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(100);
 /// A timer that fires this late shows that the process has stood still.
 const STALL: Duration = Duration::from_millis(50);
+
+/// By then, a follower has found a dead replica lost too.
+const STUCK_LOOKS: u32 = 4;
 
 /// Runs until Raft stops, and returns why it did.
 pub async fn supervise(node: &Node, raft: &Raft, seed: u64) -> io::Error {
@@ -41,6 +45,7 @@ pub async fn supervise(node: &Node, raft: &Raft, seed: u64) -> io::Error {
         error = failure(raft, &node.peers) => error,
         error = renewing => error,
         Err(error) = stand_when_unled(node, raft, seed) => error,
+        Err(error) = give_way_when_stuck(node, raft) => error,
         never = node.reach.keep_probing(&node.peers) => match never {},
     };
     io::Error::other(format!("Raft has stopped: {error}"))
@@ -71,6 +76,41 @@ async fn stand_when_unled(node: &Node, raft: &Raft, seed: u64) -> Result<Infalli
         }
         let pause = random.random_range(TRY_EVERY) * (1 << (attempts / 2).min(2));
         (look_at, attempts) = (Instant::now() + pause, attempts.saturating_add(1));
+    }
+}
+
+/// Heartbeats need no disk, so a leader keeps its lease though too few of those that it can call save its
+/// entries. A follower that calls more may do better. Where all are in reach and slow, none would.
+async fn give_way_when_stuck(node: &Node, raft: &Raft) -> Result<Infallible, Fatal<Types>> {
+    let (mut awaited, mut looks) = (None, 0);
+    loop {
+        sleep(PROBE_EVERY).await;
+        let metrics = raft.metrics().borrow_watched().clone();
+        let committed = metrics.local_committed.map(|it| it.index);
+        let is_heir = |(id, matched): &(ReplicaId, Option<LogId>)| {
+            matched.map(|it| it.index) >= awaited
+                && metrics.membership_config.voter_ids().any(|it| it == *id)
+                && node.reach.is_outdone_by(*id)
+        };
+        let heir = metrics
+            .replication
+            .clone()
+            .into_iter()
+            .flatten()
+            .find(is_heir);
+        match heir.filter(|_| committed < awaited) {
+            Some(_) if looks < STUCK_LOOKS => looks += 1,
+            Some((heir, _)) => {
+                tracing::warn!(
+                    heir,
+                    "handing the lead over, since its entries don't commit"
+                );
+                raft.trigger().transfer_leader(heir).await?;
+                looks = 0;
+            }
+            None if committed < awaited && metrics.state.is_leader() => looks = 0,
+            None => (awaited, looks) = (metrics.last_log_index, 0),
+        }
     }
 }
 

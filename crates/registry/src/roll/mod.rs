@@ -9,11 +9,13 @@ mod packed;
 mod register;
 mod saved;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
 use ledger::{Attendance, Start};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
@@ -94,8 +96,9 @@ impl Roll {
     pub async fn call<F: Future>(&self, raft: &Raft, log: impl Fn(Vec<Attendance>) -> F) {
         let (findings, mut newest) = watch::channel(Vec::new());
         let listening = async {
+            let mut asked = Asked::default();
             loop {
-                findings.send_replace(self.next_findings(raft).await);
+                findings.send_replace(self.next_findings(raft, &mut asked).await);
             }
         };
         let logging = async {
@@ -110,11 +113,14 @@ impl Roll {
     }
 
     /// Listens, while this replica leads, until the ledger is wrong about some areas.
-    async fn next_findings(&self, raft: &Raft) -> Vec<Attendance> {
+    async fn next_findings<'a>(&'a self, raft: &Raft, asked: &mut Asked<'a>) -> Vec<Attendance> {
         let leads = || raft.server_metrics().borrow_watched().current_leader == Some(self.node.id);
         loop {
             let began = Instant::now();
-            let listened = leads() && self.collect().await;
+            let listened = leads() && self.collect(asked).await;
+            if !listened {
+                *asked = Asked::default();
+            }
             // A new leader begins at once, or each election would cost the count a round more.
             sleep_until(began + if listened { ROUND } else { ROUND / 10 }).await;
             if listened && leads() && self.node.is_in_touch() {
@@ -135,28 +141,50 @@ impl Roll {
     }
 
     /// Returns whether a majority answered. The others have stopped serving, or soon will.
-    async fn collect(&self) -> bool {
+    async fn collect<'a>(&'a self, asked: &mut Asked<'a>) -> bool {
         let Ok(membership) = self.node.membership() else {
             return false;
         };
-        let silences = lock(&self.register).silences();
-        let ask = async |id| {
+        let (silences, end) = (lock(&self.register).silences(), Instant::now() + ROUND);
+        for (&id, _) in membership.nodes().filter(|it| asked.members.insert(*it.0)) {
             let collect = Collect(self.node.id, silences.clone().into());
-            let (notes, count) = match id == self.node.id {
-                true => self.take_notes(collect)?,
-                false => self.peers.call(id, collect).await.ok()??,
+            (asked.calls).push(Box::pin(async move {
+                (id, self.ask(id, collect).await.is_some())
+            }));
+        }
+        let mut answered = BTreeSet::new();
+        loop {
+            let is_enough = is_majority(membership.get_joint_config(), |id| answered.contains(&id));
+            let answer = tokio::select! {
+                biased;
+                answer = asked.calls.next() => answer,
+                () = sleep_until(end), if is_enough => None,
             };
-            let mut register = lock(&self.register);
-            register.join(count.into());
-            register.hear(notes);
-            Some(id)
-        };
-        let members = Vec::from_iter(membership.nodes().map(|(&id, _)| id));
-        let answered = join_all(members.into_iter().map(ask)).await;
-        is_majority(membership.get_joint_config(), |id| {
-            answered.contains(&Some(id))
-        })
+            let Some((id, has_answered)) = answer else {
+                return is_enough;
+            };
+            asked.members.remove(&id);
+            answered.extend(has_answered.then_some(id));
+        }
     }
+
+    async fn ask(&self, id: ReplicaId, collect: Collect) -> Option<()> {
+        let (notes, count) = match id == self.node.id {
+            true => self.take_notes(collect)?,
+            false => self.peers.call(id, collect).await.ok()??,
+        };
+        let mut register = lock(&self.register);
+        register.join(count.into());
+        register.hear(notes);
+        Some(())
+    }
+}
+
+/// The calls that are under way. One behind a thin link outlasts its round, which must not wait for it.
+#[derive(Default)]
+struct Asked<'a> {
+    members: BTreeSet<ReplicaId>,
+    calls: FuturesUnordered<BoxFuture<'a, (ReplicaId, bool)>>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

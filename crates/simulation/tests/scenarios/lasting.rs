@@ -150,6 +150,25 @@ fn a_follower_whose_disk_hangs_sends_its_clients_elsewhere() {
     assert_eq!(serving, [true, false, true]);
 }
 
+/// Of three, it is the leader's disk that hangs. Of five, it is that of a follower in its reach.
+#[test]
+fn a_leader_that_is_partly_cut_off_gives_way_when_a_disk_that_it_needs_hangs() {
+    for seed in 0..12 {
+        let replicas = 3 + seed % 2 * 2;
+        let mut world = world(seed, replicas);
+        let (leader, others) = roles(&mut world, replicas);
+        let (far, near) = others.split_at(others.len() / 2);
+        for name in far {
+            world.cut_link(leader, name);
+            world.cut_link(name, leader);
+        }
+        let hung = near.get(1).unwrap_or(&leader);
+        world.disk(hung).set_max_latency(Duration::from_hours(1000));
+        let writes = |_| writes_at(&mut world, near[0], Duration::from_secs(5));
+        assert!((0..4).any(writes), "seed {seed}");
+    }
+}
+
 /// It misses some entries, a snapshot, or entries and then an election that no one wins.
 #[test]
 fn the_only_replica_in_touch_with_a_majority_catches_up_and_leads() {
