@@ -7,7 +7,7 @@ use summary::Costs;
 
 use crate::day::{Candidate, Day};
 use crate::incumbent::SAVINGS_LEFT;
-use crate::margin::{Lack, Margins, shortages, true_cost, worst_by_branch};
+use crate::margin::{Lack, Margins, Shortages, shortages, true_cost, worst_by_branch};
 use crate::network::Model;
 use crate::search::Found;
 use crate::secure::{report, worth_of_higher_limits};
@@ -52,7 +52,7 @@ impl Answer {
         &mut self.found.best
     }
 
-    /// Call it once the schedule is audited, and before its guards are changed for another solve.
+    /// Call it once the schedule is checked, and before its guards are changed for another solve.
     pub fn learn_for_start(&mut self, day: &Day) {
         let Found {
             start, best, steps, ..
@@ -141,12 +141,16 @@ impl Answer {
             Ending::Optimal if !(self.is_strict && is_loose) => Ending::Optimal,
             _ => Ending::Stopped,
         };
-        let security = report(day, &best, haste);
+        let Shortages {
+            all: shortages,
+            unforeseen,
+            unchecked,
+        } = shortages(day, areas, &best, haste);
+        let security = report(day, &best, &unchecked, haste);
         let higher_limits = match has_carried_limits {
             true => worth_of_higher_limits(day, &best, &found.bound.transfer_prices, haste),
             false => 0.0,
         };
-        let (shortages, unforeseen) = shortages(day, &best);
         let guards = best.for_guards();
         let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
         // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.

@@ -18,7 +18,7 @@ use crate::network::{CLEAR_SHARE, GridIterate, Saved, reference_prices, weighed}
 use crate::ramp::Warm;
 use crate::search::search;
 use crate::secure::{
-    Losses, audit, concede, forget_concessions, has_carried_limits, in_order_of_rank, mend,
+    Losses, check_all, concede, forget_concessions, has_carried_limits, in_order_of_rank, mend,
     set_watches, without_guards,
 };
 use crate::starts::Starts;
@@ -191,7 +191,7 @@ pub fn optimise_as_taught(
                     haste,
                 );
             }
-            audit(&day, answer.schedule_mut(), haste);
+            check_all(&day, answer.schedule_mut(), haste);
             mend(&day, answer.schedule_mut(), haste);
 
             answer.learn_for_start(&day);

@@ -7,10 +7,12 @@
 //! From the top down: `attempts` lists the solves, of which a `head_start` makes most before the gate. `least` puts violation before cost, `search` decides when to stop, the `roster` puts the areas in teams,
 //! `joint` takes a step of the whole `day`, and `area` and `network` are its two halves. `barrier` and `limit` hold the formulas that they share.
 //! `straight` skips the plans on a large grid, and `ramp` joins the periods' generators. `secure` guards the day against contingencies, whose power flows `outage` solves.
+//! `margin` keeps room for the areas' misses, and the `audit` finds what room a schedule lacks.
 
 mod answer;
 mod area;
 mod attempts;
+mod audit;
 mod barrier;
 mod crew;
 mod day;

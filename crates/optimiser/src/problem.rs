@@ -1,7 +1,6 @@
 //! What the optimiser is given, and what it gives back.
 
 use std::fmt;
-use std::sync::Arc;
 use std::time::Duration;
 
 use grid::Complex;
@@ -9,7 +8,7 @@ pub use summary::Prices;
 use summary::{Costs, Miss, Security, Shortage, Violation, VoltageShortage};
 
 use crate::head_start::Start;
-use crate::margin::{Lack, Margin, Margins};
+use crate::margin::{Lack, Margins, Needs};
 use crate::{AreaSet, Bus, GridState, Outlook, Transmission, Violations, grouped};
 
 /// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
@@ -25,6 +24,10 @@ pub struct Rules {
     pub contingencies: Vec<Contingency>,
     /// What the last schedule's security study left for the next, and how many periods later this one starts.
     pub carried: Option<(Vec<u8>, usize)>,
+    /// Lets more than nine areas' load errors partly cancel on a branch, which needs less room and so makes the day cheaper.
+    /// It is off, since in a cold snap they all err the same way. Turn it on only where the ratings allow for that.
+    /// `journal/audit-of-room.md` has the gain.
+    pub are_loads_independent: bool,
 }
 
 /// A generator that is out counts as being [at rest](crate::Role::resting_mw).
@@ -80,6 +83,17 @@ pub struct Area<'a> {
 }
 
 impl Area<'_> {
+    /// Its tolerance in MVA, and what its stated errors add.
+    pub(crate) fn may_miss(&self, period: usize) -> (f64, Miss) {
+        match self.offer {
+            Offer::Flexible { set, .. } => (
+                set.shape.tolerances_mva[period],
+                *set.shape.misses.get(period).unwrap_or(&self.miss),
+            ),
+            Offer::Fixed(_) => (0.0, self.miss),
+        }
+    }
+
     /// What moves a stand-in's whole set by these P and Q, once it is listed after all the real areas.
     pub fn shifted_by<'a>(&self, shifts: &'a [Vec<f64>]) -> Area<'a> {
         Area {
@@ -191,8 +205,8 @@ pub struct Outcome {
     pub shortages: Vec<Shortage>,
     /// Those of every period and contingency.
     pub(crate) every_shortage: Vec<Shortage>,
-    /// What each period's branches need, if one of those is owed to headroom that wasn't foreseen.
-    pub(crate) unforeseen: Vec<Arc<[Margin]>>,
+    /// What each period's branches need, if the solve didn't foresee one of those.
+    pub(crate) unforeseen: Vec<Needs>,
     /// The worst for each bus's voltage.
     pub voltage_shortages: Vec<VoltageShortage>,
     /// The areas whose sets gave the solve trouble. If it failed, they are the likeliest cause.

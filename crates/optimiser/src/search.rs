@@ -9,7 +9,7 @@ use crate::joint::{Bound, Joint};
 use crate::network::PENALTY_LEFT;
 use crate::ramp::Warm;
 use crate::roster::Roster;
-use crate::secure::{audit, mend_apart};
+use crate::secure::{check_all, mend_apart};
 use crate::{Ending, Haste, Hurry};
 
 const MOST_STEPS: usize = 70;
@@ -323,7 +323,7 @@ impl<'a> Search<'a> {
         if self.reviewed_gap.is_none() {
             return true;
         }
-        let surprises = audit(day, self.incumbent.best_mut(), haste);
+        let surprises = check_all(day, self.incumbent.best_mut(), haste);
         let surprise: f64 = surprises.iter().sum();
         if surprise > 0.0 && day.finishes_apart() {
             let best = self.incumbent.best_mut();

@@ -17,7 +17,7 @@ use crate::leads::Listener;
 use crate::margin::{Lack, Margins, Voltages, foreseen, margins};
 use crate::roster::Roster;
 use crate::search::{descend, resume};
-use crate::secure::{Memory, Watch, audit, discount_limits, has_carried_limits, mend};
+use crate::secure::{Memory, Watch, check_all, discount_limits, has_carried_limits, mend};
 use crate::transmission::Conditions;
 use crate::{Ending, GridState, Haste, Hurry, Outcome, Problem, straight};
 
@@ -173,7 +173,7 @@ impl Start {
             });
             let mut answer = Answer::new(day, found, plans.as_ref());
             answer.schedule().is_lawful().then_some(())?;
-            audit(day, answer.schedule_mut(), haste);
+            check_all(day, answer.schedule_mut(), haste);
             mend(day, answer.schedule_mut(), haste);
             answer.learn_for_start(day);
             Some(answer.into_outcome(day, areas, self.has_carried_limits, haste))

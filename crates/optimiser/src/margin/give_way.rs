@@ -8,8 +8,9 @@ use summary::Trouble;
 use super::{Margin, Margins};
 use crate::least::{Effort, is_as_lawful, is_more_secure};
 use crate::network::CLEAR_SHARE;
-use crate::secure::{SECURE, gravity, unsecured_before};
+use crate::secure::{gravity, unsecured_before};
 use crate::transmission::Conditions;
+use crate::transmission::SECURE;
 use crate::{Ending, GridState, Haste, Hurry, Outcome, Problem, Transmission};
 
 /// The most solves with fewer margins. A large grid has one.
@@ -107,7 +108,8 @@ pub fn where_harmless(
 }
 
 impl Margins {
-    /// Those that this dispatch enters, or keeps at more than any generator's price. Returns whether there were any.
+    /// Those that this dispatch enters, or keeps at more than any generator's price, before or after a trip.
+    /// Returns whether there were any.
     fn give_up_strained(
         &mut self,
         grid: &Transmission,
@@ -125,7 +127,13 @@ impl Margins {
                 let is_strained = branch.rating.is_some_and(|mva| {
                     margin.capped(mva).worst_of(branch, state) - mva > least * mva
                 });
-                if is_strained {
+                let mut after_trips = state
+                    .bottlenecks
+                    .iter()
+                    .filter(|it| it.contingency.is_some());
+                if is_strained
+                    || after_trips.any(|it| it.branch == branch.row && it.price > dearest_mwh)
+                {
                     Margin::default()
                 } else {
                     margin

@@ -1,4 +1,5 @@
-//! Who takes up a miss. A generator gives its share only as far as its limit, and the others give the rest.
+//! How margins change when generators take up a miss by other shares than those that they were first found for:
+//! since some are at their limits, or have other ranges in this period.
 //!
 //! If the areas miss by `D` in all, that moves `c · D` more onto a branch than full shares would, so each bus's
 //! share `a` of that branch becomes `a + c`. Whatever adds up as `Σ x · |a + c|` is convex in `c`, and linear once every
@@ -6,11 +7,10 @@
 
 use std::sync::Arc;
 
-use grid::Complex;
-
-use super::sums::of_loads;
-use super::{Margin, Margins};
-use crate::outage::{Point, Topology, Unit};
+use super::sums::ALLOWANCE;
+use super::{Margin, Margins, Needs};
+use crate::audit::of_loads;
+use crate::outage::{Point, Topology};
 use crate::{GridState, Outlook, Rules, Transmission};
 
 /// Generators reach their limits one by one, so these shares of the largest miss are each tried.
@@ -29,8 +29,8 @@ pub struct Parts {
 
 impl Parts {
     /// The least and the most that they come to.
-    fn range(self) -> [f64; 2] {
-        let spread = self.full + of_loads(self.loads, self.squares);
+    fn range(self, are_loads_independent: bool) -> [f64; 2] {
+        let spread = self.full + of_loads(self.loads, self.squares, are_loads_independent);
         [self.middle - spread, self.middle + spread]
     }
 }
@@ -55,11 +55,14 @@ pub struct Misses {
     pub islands: Arc<[Topology]>,
     /// For each of them, with a weight of 1.
     pub totals: Vec<Parts>,
+    /// For each of them, the generators' buses and full shares.
+    pub weights: Arc<[Vec<(usize, f64)>]>,
+    pub are_loads_independent: bool,
 }
 
 impl Exposure {
     /// How much further P may go each way once `c` is added to every share.
-    fn growth(&self, total: Parts, c: f64) -> [f64; 2] {
+    fn growth(&self, total: Parts, c: f64, are_loads_independent: bool) -> [f64; 2] {
         let knot = (-c.signum() * self.shares[usize::from(c < 0.0)]).max(0.0);
         let bound = |part: fn(&Parts) -> f64| {
             let beyond = |size: f64| c.signum() * part(&self.signed) + size * part(&total);
@@ -75,7 +78,8 @@ impl Exposure {
             loads: bound(|it| it.loads),
             squares: squares.max(0.0),
         };
-        let ([low, high], [least, most]) = (self.sizes.range(), moved.range());
+        let [[low, high], [least, most]] =
+            [self.sizes, moved].map(|it| it.range(are_loads_independent));
         [low - least, most - high]
     }
 }
@@ -89,13 +93,20 @@ impl Misses {
         state: &GridState,
     ) -> Vec<Margin> {
         let mut growths = vec![[0.0_f64; 2]; self.branches.len()];
-        for (island, total) in self.islands.iter().zip(&self.totals) {
+        let are_independent = self.are_loads_independent;
+        for ((island, total), weights) in self.islands.iter().zip(&self.totals).zip(&*self.weights)
+        {
             let point = Point::new((given.0, island), outlook, &given.1.responses, state);
             let flow_rises = point.flow_rises();
-            for most in total.range().into_iter().filter(|it| *it != 0.0) {
+            for most in total
+                .range(are_independent)
+                .into_iter()
+                .filter(|it| *it != 0.0)
+            {
                 let tried = MISS_SHARES.map(|share| {
                     let mw = share * most;
-                    (mw, flow_rises(&mut shortfalls(&point, mw).into_iter()))
+                    let full = weights.iter().map(|it| (it.0, (it.1 * mw).into()));
+                    (mw, flow_rises(&mut full.chain(point.shortfalls(mw))))
                 });
                 let each = self.branches.iter().zip(&mut growths).enumerate();
                 for (place, (exposure, growth)) in each.filter(|it| island.is_closed[it.0]) {
@@ -105,7 +116,9 @@ impl Misses {
                             (mw.max(rise), c.max(rise / all.abs()))
                         });
                         if mw > 0.0 {
-                            let bound = exposure.growth(*total, sign * most.signum() * c)[way];
+                            let bound =
+                                exposure.growth(*total, sign * most.signum() * c, are_independent)
+                                    [way];
                             growth[way] = growth[way].max(mw.min(bound));
                         }
                     }
@@ -118,40 +131,33 @@ impl Misses {
 }
 
 impl Margins {
-    /// What each branch needs at this dispatch, by its place.
+    /// What the misses may add to a generator's P, if it gives its full share.
+    pub fn of_generator(&self, point: &Point, row: usize) -> Margin {
+        let Misses {
+            islands,
+            totals,
+            are_loads_independent,
+            ..
+        } = &*self.misses;
+        let margin = point.units[row].and_then(|unit| {
+            let total = totals[islands.iter().position(|it| it.is_live[unit.bus])?];
+            let [least, most] = total.range(*are_loads_independent);
+            let share = ALLOWANCE * unit.weights[0];
+            Some(Margin::default().swept([-least * share, most * share]))
+        });
+        margin.unwrap_or_default()
+    }
+
+    /// What the intact grid needs at this dispatch.
     pub fn needs_at(
         &self,
         given: (&Transmission, &Rules),
         outlook: &Outlook,
         state: &GridState,
-    ) -> Arc<[Margin]> {
-        self.misses.at(given, outlook, state).into()
-    }
-}
-
-/// By bus, how much less the generators give than their full shares of a miss of so many MW. That sums to nothing.
-pub fn shortfalls(point: &Point, mw: f64) -> Vec<(usize, Complex)> {
-    let headroom = |it: &Unit| {
-        let limit = it.range[usize::from(mw > 0.0)];
-        (mw.signum() * (limit - it.output.re)).max(0.0)
-    };
-    let mut units = Vec::from_iter(point.running().map(|(_, it)| (it, headroom(it), 0.0)));
-    let mut left = mw.abs();
-    // Once those with a stated response are spent, the rest share by their ranges.
-    for kind in 0..2 {
-        let lasts = |it: &(&Unit, f64, f64)| (it.1 - it.2) / it.0.weights[kind].max(1e-12);
-        units.sort_by(|a, b| lasts(a).total_cmp(&lasts(b)));
-        let mut weights: f64 = units.iter().map(|it| it.0.weights[kind]).sum();
-        for (unit, headroom, given) in units.iter_mut().filter(|it| it.0.weights[kind] > 0.0) {
-            let share = unit.weights[kind] / weights.max(unit.weights[kind]);
-            let more = (share * left).min(*headroom - *given);
-            (*given, left, weights) = (*given + more, left - more, weights - unit.weights[kind]);
+    ) -> Needs {
+        Needs {
+            intact: self.misses.at(given, outlook, state),
+            after_trips: Vec::new(),
         }
     }
-    // What nobody has headroom for stays in full shares.
-    let lack = |(unit, _, given): (&Unit, f64, f64)| {
-        let lack = unit.weights[0] * (mw.abs() - left) - given;
-        (unit.bus, Complex::from(mw.signum() * lack))
-    };
-    units.into_iter().map(lack).collect()
 }

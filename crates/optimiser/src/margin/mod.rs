@@ -16,25 +16,24 @@ pub use foresight::foreseen;
 pub use give_way::where_harmless;
 pub use plans::{price_plans, true_cost};
 pub use room::{Lack, is_harmed_by_room, with_room};
-pub use shortage::{shortages, worst_by_branch};
+pub use shortage::{Needs, Shortages, shortages, worst_by_branch};
 pub use sums::margins;
 pub use voltage::Voltages;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use grid::Complex;
 
 use self::headroom::Misses;
+use crate::GridState;
 use crate::outage::{Pair, apply};
 use crate::transmission::Branch;
-use crate::{GridState, Transmission};
 
 /// No margin takes more than this share of a rating or a range, since a limit needs an inside.
 const MOST_SHARE: f64 = 0.9;
 /// A solve keeps this multiple of a need that changes a little with the schedule.
 const SLACK: f64 = 1.1;
-/// On a large grid, a trip is taken to multiply a branch's margin by this at most, until it has a guard.
-const MOST_RISE: f64 = 3.0;
 
 /// The disc of what misses may add to a power, in MVA. It is off centre where they mostly go one way,
 /// so a branch that the sun fills keeps no room for less sun.
@@ -117,6 +116,8 @@ pub struct Margins {
     needed: Arc<[Margin]>,
     /// The same, less those that have given way.
     kept: Arc<[Margin]>,
+    /// By contingency and place, the least room in MVA that an audit has asked for.
+    after_trips: Arc<BTreeMap<(usize, usize), f64>>,
     voltages: voltage::Room,
     /// By area, if it is settled: what a MWh left in store is worth. Plans that enter a voltage's margin can't tell.
     pub worths: Arc<[f64]>,
@@ -160,7 +161,9 @@ impl Margins {
     }
 
     fn needs_as_much_as(&self, other: &Self) -> bool {
-        self.needed == other.needed && self.voltages == other.voltages
+        self.needed == other.needed
+            && self.after_trips == other.after_trips
+            && self.voltages == other.voltages
     }
 
     /// What the solve keeps under this bus's voltage and over it, within this range.
@@ -181,17 +184,43 @@ impl Margins {
         self.needed.get(place).copied().unwrap_or_default()
     }
 
+    /// Whether this branch's room hasn't given way.
+    pub fn is_kept(&self, place: usize) -> bool {
+        self.kept.get(place) == Some(&self.needed(place))
+    }
+
+    /// The least room that a branch keeps after a contingency.
+    pub fn after_trip(&self, contingency: usize, place: usize) -> f64 {
+        let mva = self.after_trips.get(&(contingency, place));
+        *mva.filter(|_| self.is_kept(place)).unwrap_or(&0.0)
+    }
+
+    /// The contingencies and places that have such a least room.
+    pub fn audited_trips(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.after_trips.keys().copied()
+    }
+
     pub fn given_up(&self) -> Self {
         Self {
             misses: self.misses.clone(),
             needed: self.needed.clone(),
+            after_trips: self.after_trips.clone(),
             ..Self::default()
         }
     }
 
     /// Room that was kept stays, so that solves don't take turns.
-    fn widened(&self, needs: &[Margin]) -> Self {
-        let each = self.needed.iter().zip(needs).zip(&self.misses.branches);
+    fn widened(&self, needs: &Needs) -> Self {
+        let mut after_trips = BTreeMap::clone(&self.after_trips);
+        for &(key, mva) in &needs.after_trips {
+            let own = after_trips.entry(key).or_default();
+            *own = own.max(SLACK * mva);
+        }
+        let each = self
+            .needed
+            .iter()
+            .zip(&needs.intact)
+            .zip(&self.misses.branches);
         let each = each.map(|((own, need), it)| {
             let wanted = it
                 .margin
@@ -202,6 +231,7 @@ impl Margins {
         Self {
             kept: needed.clone(),
             needed,
+            after_trips: after_trips.into(),
             ..self.clone()
         }
     }
@@ -210,13 +240,14 @@ impl Margins {
         !self.voltages.is_empty()
     }
 
-    /// Keeps as much for headroom as `earlier` did, gives up what that did, and keeps room for the voltages' `needs` if that kept any.
+    /// Keeps as much for headroom and audits as `earlier` did, gives up what that did, and keeps room for the voltages' `needs` if that kept any.
     pub fn with_choices_of(mut self, earlier: &Self, needs: Option<&[[f64; 2]]>) -> Self {
         let each = self.needed.iter().enumerate().map(|(place, own)| {
             let plain = earlier.misses.branches.get(place).map(|it| it.margin);
             own.swept(plain.unwrap_or_default().short_of(earlier.needed(place)))
         });
         self.needed = each.collect();
+        self.after_trips = earlier.after_trips.clone();
         if let Some(needs) = needs.filter(|_| earlier.has_voltages()) {
             self.voltages = voltage::refitted(&earlier.voltages, needs);
         }
@@ -230,19 +261,6 @@ impl Margins {
         });
         self.kept = each.collect();
         self
-    }
-
-    /// For each branch, about the most that it may need after any trip: its own, and that of what trips.
-    /// On a large grid that would have nearly every loading noted.
-    pub fn most_after_trips(&self, grid: &Transmission) -> impl Iterator<Item = f64> {
-        let largest = self.needed.iter().map(|it| it.size()).fold(0.0, f64::max);
-        (0..grid.branches.len()).map(move |place| {
-            let own = self.needed(place).size();
-            match grid.is_large() {
-                true => (own + largest).min(MOST_RISE * own),
-                false => own + largest,
-            }
-        })
     }
 }
 

@@ -1,72 +1,114 @@
-//! Where a schedule lacks the room that the areas' misses need.
+//! Has a schedule [audited](crate::audit), and turns what it lacks into alarms, and into needs for another solve.
 
 use std::cmp::Ordering;
-use std::sync::Arc;
 
 use summary::Shortage;
 
 use super::Margin;
+use super::sums::{ALLOWANCE, stated};
+use crate::audit::{Audit, Strain};
 use crate::day::{Candidate, Day};
-use crate::secure::{SECURE, rating};
+use crate::transmission::{Conditions, SECURE};
+use crate::{Area, GridState, Haste, Hurry};
 
-/// Headroom that wasn't foreseen may use up this share of a margin, which is half of its allowance.
-const UNFORESEEN_SHARE: f64 = 0.045;
+/// The room that one period's dispatch needs.
+#[derive(Clone, Debug)]
+pub struct Needs {
+    /// By each branch's place.
+    pub intact: Vec<Margin>,
+    /// In MVA, for some contingencies and places.
+    pub after_trips: Vec<((usize, usize), f64)>,
+}
 
-/// In every period. One that is overloaded even at the setpoints has an alarm of its own.
-/// If any is owed to headroom that wasn't foreseen, it also returns each period's needs.
-pub fn shortages(day: &Day, schedule: &Candidate) -> (Vec<Shortage>, Vec<Arc<[Margin]>>) {
-    if !schedule.is_balanced {
-        return Default::default();
+#[derive(Default)]
+pub struct Shortages {
+    /// In every period.
+    pub all: Vec<Shortage>,
+    /// Each period's, if the solve had not foreseen one of those.
+    pub unforeseen: Vec<Needs>,
+    /// By period, the contingencies that there was no time for.
+    pub unchecked: Vec<Vec<usize>>,
+}
+
+pub fn shortages(day: &Day, areas: &[Area], schedule: &Candidate, haste: Hurry) -> Shortages {
+    // A probe has no margins, and asks only about the setpoints themselves.
+    if !schedule.is_balanced || !day.outlooks.iter().any(|it| it.margins.are_needed()) {
+        return Shortages::default();
     }
-    let (model, grid) = (&day.model, day.model.grid);
-    let periods = (0..).zip(day.outlooks.iter().zip(&schedule.periods));
-    let periods = periods.filter(|it| !it.1.0.margins.needed.is_empty());
-    let found = day.crew.map(periods, |(period, (outlook, dispatch))| {
-        let (state, mut found, mut is_unforeseen) = (&dispatch.state, Vec::new(), false);
-        let needs = (outlook.margins).needs_at((grid, model.rules), outlook, state);
-        let both = [&needs, &outlook.margins.needed];
-        let mut note = |(place, contingency): (usize, Option<usize>),
-                        [planned, rating_mva]: [f64; 2],
-                        [loading_mva, foreseen]: [f64; 2]| {
-            let secure = SECURE * rating_mva;
-            let is_slight = foreseen <= secure
-                && loading_mva - secure < UNFORESEEN_SHARE * (loading_mva - planned);
-            if (planned..loading_mva).contains(&secure) && !is_slight {
-                is_unforeseen |= foreseen <= secure;
-                found.push(Shortage {
-                    branch: grid.branches[place].row as u32 + 1,
-                    period,
-                    contingency: contingency.map(|it| model.rules.contingencies[it].name.clone()),
-                    loading_mva,
-                    rating_mva,
-                });
-            }
-        };
-        for (place, branch) in grid.branches.iter().enumerate() {
-            let worst = both.map(|it| it[place].worst_of(branch, state));
-            let mva = branch.rating.unwrap_or(f64::INFINITY);
-            note((place, None), [state.loading_mva(branch.row), mva], worst);
-        }
-        let guarded = outlook
-            .watch
-            .iter()
-            .flat_map(|it| it.guarded_flows(model, outlook, state));
-        for (contingency, place, flow, fit) in guarded {
-            let worst = both.map(|it| fit.margin(|place| it[place]).worst(flow));
-            note(
-                (place, Some(contingency)),
-                [flow.norm(), rating(grid, place)],
-                worst,
-            );
-        }
-        (found, (needs, is_unforeseen))
+    let (grid, rules) = (day.model.grid, day.model.rules);
+    let audit = Audit {
+        grid,
+        rules,
+        outlooks: day.outlooks.iter().map(|it| &**it).collect(),
+        states: schedule.periods.iter().map(|it| &it.state).collect(),
+        misses: &stated(rules, day.outlooks.len(), areas),
+    };
+    let strains = audit.branches(day.crew, &|| haste() < Haste::Overdue);
+    let periods = || day.outlooks.iter().zip(&audit.states).zip(&strains);
+    let news = day.crew.map(periods(), |((outlook, state), strains)| {
+        unforeseen(day, outlook, state, &strains.found)
     });
-    let (found, (mut needs, are_unforeseen)): (Vec<_>, (Vec<_>, Vec<_>)) =
-        found.into_iter().unzip();
-    if !are_unforeseen.contains(&true) {
-        needs.clear();
+    let periods = periods().zip(&news);
+    let periods = periods.filter(|_| news.iter().any(|it| !it.is_empty()));
+    Shortages {
+        unforeseen: day.crew.map(periods, |(((outlook, state), _), news)| {
+            needs(day, outlook, state, news)
+        }),
+        all: Vec::from_iter((0..).zip(&strains).flat_map(|(period, strains)| {
+            (strains.found.iter()).map(move |it| it.named(grid, rules, period))
+        })),
+        unchecked: strains.into_iter().map(|it| it.unchecked).collect(),
     }
-    (found.concat(), needs)
+}
+
+/// Those for which the solve thought that it had room.
+fn unforeseen(
+    day: &Day,
+    outlook: &Conditions,
+    state: &GridState,
+    strains: &[Strain],
+) -> Vec<Strain> {
+    let watch = outlook.watch.iter().filter(|_| !strains.is_empty());
+    let guarded = Vec::from_iter(watch.flat_map(|it| it.with_misses(&day.model, outlook, state)));
+    let foreseen = |it: &Strain| match it.contingency {
+        None => {
+            (outlook.margins.needed(it.place)).worst_of(&day.model.grid.branches[it.place], state)
+        }
+        Some(contingency) => {
+            let own = guarded
+                .iter()
+                .filter(|guard| guard.0 == (contingency, it.place));
+            own.map(|it| it.1).fold(0.0, f64::max)
+        }
+    };
+    // A branch that is known to lack room would gain none from being told again.
+    let known = strains
+        .iter()
+        .filter(|it| foreseen(it) > SECURE * it.rating);
+    let known = Vec::from_iter(known.map(|it| it.place));
+    Vec::from_iter(
+        strains
+            .iter()
+            .copied()
+            .filter(|it| !known.contains(&it.place)),
+    )
+}
+
+fn needs(day: &Day, outlook: &Conditions, state: &GridState, news: &[Strain]) -> Needs {
+    let (grid, rules) = (day.model.grid, day.model.rules);
+    let mut needs = outlook.margins.needs_at((grid, rules), outlook, state);
+    for it in news {
+        let room = it.worst - it.planned;
+        match it.contingency {
+            Some(contingency) => needs.after_trips.push(((contingency, it.place), room)),
+            None => {
+                let own = &mut needs.intact[it.place];
+                let known = own.worst_of(&grid.branches[it.place], state) - it.planned;
+                own.spread += (ALLOWANCE * room - known).max(0.0);
+            }
+        }
+    }
+    needs
 }
 
 /// Each branch's worst, from the worst.

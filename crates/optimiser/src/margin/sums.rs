@@ -1,27 +1,21 @@
 //! Adds the areas' misses up on each branch.
 //!
-//! The weather's part, and tolerances, add in full, since one front crosses many areas. Loads' errors are each area's own,
-//! so they count for three times the root of the sum of their squares, where that is less than their sum. It never is for nine
-//! areas or fewer. By Hoeffding's inequality, independent and unbiased errors pass it with a chance under 1.2%, even if
-//! each is always at an end of its range.
+//! They add in full, since one front crosses many areas, and a cold snap raises all of their loads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use grid::Complex;
-use summary::Miss;
-
 use super::headroom::{Exposure, Misses, Parts};
 use super::{Margin, Margins, stretch};
+use crate::audit::{Site, Stated, of_loads};
 use crate::crew::Crew;
 use crate::lanes::*;
 use crate::outage::{Pair, Point, Topology};
 use crate::transmission::Conditions;
-use crate::{Area, GridState, Offer, Outlook, Rules, Transmission};
+use crate::{Area, GridState, Outlook, Rules, Transmission};
 
 /// Shares are those of the idle grid. This multiple allows for losses and a loaded one.
 pub(super) const ALLOWANCE: f64 = 1.1;
-const DEVIATIONS: f64 = 3.0;
 /// So many buses' shares are held at once, and a thread adds them to so many branches.
 const BUSES_AT_ONCE: usize = 64;
 const BRANCHES_AT_ONCE: usize = 64;
@@ -67,14 +61,16 @@ pub fn margins(
     outlooks: &[Outlook],
     areas: &[Area],
 ) -> Vec<Margins> {
-    let (idle, mut all) = (GridState::idle(grid.case()), Vec::new());
+    let (idle, mut all) = (GridState::idle(grid), Vec::new());
     let outlooks = Vec::from_iter(outlooks.iter().map(Conditions::from));
-    if by_bus(areas, 0..outlooks.len()).is_empty() {
+    let stated = stated(rules, outlooks.len(), areas);
+    let are_loads_independent = rules.are_loads_independent;
+    if stated.iter().all(|it| it.sites.is_empty()) {
         return all;
     }
     for alike in outlooks.chunk_by(Conditions::has_equipment_of) {
         let (outlook, blocks) = (&alike[alike.len() / 2], alike.len().div_ceil(LANES));
-        let buses = by_bus(areas, all.len()..all.len() + alike.len());
+        let buses = by_bus(&stated[all.len()..][..alike.len()]);
         let is_fed = Vec::from_iter(grid.islands(outlook).iter().map(Option::is_some));
         let none = OnBranch {
             blocks: vec![(Sums::NONE, [F64s::ZERO; 4]); blocks],
@@ -88,10 +84,12 @@ pub fn margins(
             Vec::from_iter(islands.iter().map(on)),
             Arc::<[_]>::from(islands),
         );
-        for (island, live) in islands.iter().zip(&live) {
+        let weights = islands.iter().zip(&live).map(|(island, live)| {
             let point = Point::new((grid, island), outlook, &rules.responses, &idle);
             add_island(crew, &point, live, &mut branches);
-        }
+            Vec::from_iter(point.running().map(|(_, it)| (it.bus, it.weights[0])))
+        });
+        let weights: Arc<[_]> = weights.collect();
         all.extend(crew.map(0..alike.len(), |period| {
             let (block, lane) = (period / LANES, period % LANES);
             let total = |buses: &Vec<(_, &Vec<Sums>)>| {
@@ -104,9 +102,14 @@ pub fn margins(
                 })
             };
             let misses = Misses {
-                branches: branches.iter().map(|it| it.exposure(block, lane)).collect(),
+                branches: branches
+                    .iter()
+                    .map(|it| it.exposure(block, lane, are_loads_independent))
+                    .collect(),
                 islands: islands.clone(),
                 totals: live.iter().map(total).collect(),
+                weights: weights.clone(),
+                are_loads_independent,
             };
             let needed = misses.branches.iter().map(|it| it.margin).collect();
             Margins {
@@ -148,38 +151,23 @@ fn add_island(
     }
 }
 
-/// Leaves out the buses at which nothing may be missed.
-fn by_bus(areas: &[Area], periods: std::ops::Range<usize>) -> BTreeMap<usize, Vec<Sums>> {
+/// By period.
+pub fn stated(rules: &Rules, periods: usize, areas: &[Area]) -> Vec<Stated> {
+    Vec::from_iter((0..periods).map(|period| {
+        let each = areas.iter().map(|it| (it.bus.0, it.may_miss(period)));
+        Stated::new(each, rules.are_loads_independent)
+    }))
+}
+
+fn by_bus(periods: &[Stated]) -> BTreeMap<usize, Vec<Sums>> {
     let mut all = BTreeMap::new();
-    for area in areas {
-        for (index, period) in periods.clone().enumerate() {
-            let (tolerance, miss) = area.may_miss(period);
-            if tolerance > 0.0 || miss != Miss::default() {
-                let none = || vec![Sums::NONE; periods.len().div_ceil(LANES)];
-                let sums = all.entry(area.bus.0).or_insert_with(none);
-                sums[index / LANES].add_area(index % LANES, tolerance, miss);
-            }
+    for (index, stated) in periods.iter().enumerate() {
+        for site in &stated.sites {
+            let none = || vec![Sums::NONE; periods.len().div_ceil(LANES)];
+            all.entry(site.bus).or_insert_with(none)[index / LANES].set(index % LANES, site);
         }
     }
     all
-}
-
-impl Area<'_> {
-    /// Its tolerance in MVA, and what its stated errors add.
-    pub(super) fn may_miss(&self, period: usize) -> (f64, Miss) {
-        match self.offer {
-            Offer::Flexible { set, .. } => (
-                set.shape.tolerances_mva[period],
-                *set.shape.misses.get(period).unwrap_or(&self.miss),
-            ),
-            Offer::Fixed(_) => (0.0, self.miss),
-        }
-    }
-}
-
-/// What the loads' errors come to, from their sum and that of their squares.
-pub(super) fn of_loads(sum: f64, squares: f64) -> f64 {
-    sum.min(DEVIATIONS * squares.sqrt())
 }
 
 impl Share {
@@ -217,11 +205,11 @@ impl OnBranch {
         }
     }
 
-    fn exposure(&self, block: usize, lane: usize) -> Exposure {
+    fn exposure(&self, block: usize, lane: usize, are_loads_independent: bool) -> Exposure {
         let (sums, signed) = &self.blocks[block];
         let [middle, full, loads, squares] = signed.map(|it| it.0[lane]);
         Exposure {
-            margin: sums.margin(lane),
+            margin: sums.margin(lane, are_loads_independent),
             sizes: sums.parts(lane),
             signed: Parts {
                 middle,
@@ -243,17 +231,12 @@ impl Sums {
         squares: F64s::ZERO,
     };
 
-    fn add_area(&mut self, lane: usize, tolerance: f64, miss: Miss) {
-        let loads = miss.of_loads_mva;
-        let [under, over] = [0, 1].map(|way| {
-            let [p, q] = [miss.p_mw, miss.q_mvar].map(|it| (it[way] - loads).max(0.0));
-            Complex::new(p, q)
-        });
-        (self.middle).set_lane(lane, self.middle.lane(lane) + 0.5 * (over - under));
-        (self.half).set_lane(lane, self.half.lane(lane) + 0.5 * (over + under));
-        self.tolerance.0[lane] += tolerance;
-        self.loads.0[lane] += loads;
-        self.squares.0[lane] += loads * loads;
+    fn set(&mut self, lane: usize, site: &Site) {
+        self.middle.set_lane(lane, site.middle);
+        self.half.set_lane(lane, site.half);
+        self.tolerance.0[lane] = site.tolerance;
+        self.loads.0[lane] = site.loads;
+        self.squares.0[lane] = site.squares;
     }
 
     #[inline(always)]
@@ -288,8 +271,12 @@ impl Sums {
         }
     }
 
-    fn margin(&self, lane: usize) -> Margin {
-        let loads = of_loads(self.loads.0[lane], self.squares.0[lane]);
+    fn margin(&self, lane: usize, are_loads_independent: bool) -> Margin {
+        let loads = of_loads(
+            self.loads.0[lane],
+            self.squares.0[lane],
+            are_loads_independent,
+        );
         let weather = self.half.lane(lane).norm_sqr().sqrt();
         Margin {
             shift: ALLOWANCE * self.middle.lane(lane),

@@ -2,7 +2,7 @@
 
 use super::GridIterate;
 use crate::lanes::LANES;
-use crate::secure::{AIMED, Subject, rating};
+use crate::secure::{AIMED, Subject};
 
 /// A limit binds if no more than this share of its rating is left beyond any margin, and its price
 /// is a larger share than that of the dearest generator's. A barrier gives every limit some price.
@@ -54,7 +54,8 @@ impl GridIterate<'_> {
                     continue;
                 };
                 let (limit, lane) = (&guards.limits[at / LANES], at % LANES);
-                let (excess, rating_mva) = (limit.value.0[lane], rating(model.grid, place));
+                let (excess, rating_mva) =
+                    (limit.value.0[lane], model.grid.rating_after_trips(place));
                 let found = Bottleneck {
                     branch: model.grid.branches[place].row,
                     contingency: Some(contingency),

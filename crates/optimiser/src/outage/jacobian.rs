@@ -7,12 +7,17 @@
 use grid::Complex;
 
 use crate::Transmission;
+use crate::lanes::along;
 
 /// A real 2×2 matrix, by its columns.
 pub type Pair = [Complex; 2];
 
 pub fn apply(matrix: &Pair, x: Complex) -> Complex {
     matrix[0] * x.re + matrix[1] * x.im
+}
+
+pub fn apply_transposed(matrix: &Pair, x: Complex) -> Complex {
+    Complex::new(along(matrix[0], x), along(matrix[1], x))
 }
 
 fn times(a: &Pair, b: &Pair) -> Pair {
@@ -230,6 +235,23 @@ impl Factor {
             let known = known.map(|at| apply(&self.upper[at], x[rows[at] as usize]));
             let known = known.sum::<Complex>() + self.response[bus] * x[self.root].re;
             x[bus] = apply(&self.pivots[bus], x[bus]) - known;
+        }
+    }
+
+    pub fn solve_transposed(&self, grid: &Transmission, x: &mut [Complex]) {
+        let (pattern, rows) = (&grid.pattern, grid.pattern.rows());
+        for bus in 0..=self.root {
+            let own = x[bus];
+            for at in pattern.column(bus) {
+                x[rows[at] as usize] -= apply_transposed(&self.upper[at], own);
+            }
+            x[self.root].re -= along(self.response[bus], own);
+            x[bus] = apply_transposed(&self.pivots[bus], own);
+        }
+        for bus in (0..=self.root).rev() {
+            let known = pattern.column(bus);
+            let known = known.map(|at| apply_transposed(&self.lower[at], x[rows[at] as usize]));
+            x[bus] = x[bus] - known.sum::<Complex>();
         }
     }
 }

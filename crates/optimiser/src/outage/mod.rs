@@ -10,17 +10,22 @@
 
 mod correction;
 mod jacobian;
+mod limited;
+mod linear;
 mod newton;
 mod point;
 mod progress;
+mod response;
 mod shares;
 mod sharing;
 mod sweep;
 mod topology;
 mod what_if;
 
-pub use jacobian::{End, Pair, apply};
+pub use jacobian::{End, Pair, apply, apply_transposed};
+pub use limited::Limited;
+pub use linear::Linear;
 pub use point::{Point, Trial, Unit};
-pub use sweep::{Sweep, TRIALS};
+pub use sweep::{Doubt, Sweep, TRIALS};
 pub use topology::{Outage, Topology};
 pub use what_if::WhatIf;

@@ -139,7 +139,7 @@ fn balance(
     None
 }
 
-fn equations(point: &Point, trial: &Trial, left: f64) -> Equations {
+pub(super) fn equations(point: &Point, trial: &Trial, left: f64) -> Equations {
     let (mut it, outage) = (point.equations.clone(), trial.outage);
     for &bus in &outage.lost {
         it.is_live[bus] = false;

@@ -3,7 +3,7 @@
 use grid::Complex;
 
 use super::jacobian::{Equations, Powers};
-use super::{Outage, Topology, newton};
+use super::{Doubt, Outage, TRIALS, Topology, newton};
 use crate::{GridState, Outlook, Role, Transmission};
 
 /// Stands in for a limit that is infinite.
@@ -248,7 +248,56 @@ impl<'a> Point<'a> {
     }
 
     pub fn trial(&self, contingency: usize) -> Trial<'a> {
-        let outage = &self.topology.outages[contingency];
+        self.trial_of(&self.topology.outages[contingency])
+    }
+
+    /// Some contingencies and their trials, as many at a time as a sweep solves.
+    pub fn in_batches(
+        &self,
+        contingencies: impl Iterator<Item = usize>,
+    ) -> impl Iterator<Item = (Vec<usize>, Vec<Trial<'a>>)> {
+        let mut all = Vec::from_iter(contingencies.map(|it| (it, self.trial(it))));
+        all.sort_by_cached_key(|it| self.likeness(&it.1));
+        let mut all = all.into_iter();
+        std::iter::from_fn(move || (all.len() > 0).then(|| all.by_ref().take(TRIALS).unzip()))
+    }
+
+    /// Sixteen take as many steps as their hardest, and share more of their work if they are near each
+    /// other. So they are in order of about how much they move, and then of where.
+    pub fn likeness(&self, trial: &Trial) -> (u32, usize) {
+        let opened = self.opened(trial.outage);
+        let opened = opened.map(|(place, end, bus)| (bus, self.flow(place)[end]));
+        let moved = opened.chain(trial.drawn.iter().copied());
+        let (bus, mva) = moved.fold((0, 0.0), |sum, it| (it.0, sum.1 + it.1.l1_norm()));
+        ((mva as u64).max(1).ilog2(), bus)
+    }
+
+    /// What else may trip, given how far each branch's flow may be out, in MVA, and each generator's P and Q.
+    pub fn doubts(
+        &self,
+        trial: &Trial,
+        of_branch: impl Fn(usize) -> f64,
+        of_unit: impl Fn(usize) -> Complex,
+    ) -> Vec<Doubt> {
+        let outage = trial.outage;
+        let branches = outage.branches.iter().map(|&place| {
+            let ends = self.grid.branches[place].buses.into_iter().zip([-1.0, 1.0]);
+            Doubt {
+                drawn: ends.filter(|it| !outage.loses(it.0)).collect(),
+                size: Complex::new(1.0, 1.0) * of_branch(place),
+            }
+        });
+        let units = outage.generators.iter().filter_map(|&row| {
+            let unit = self.units[row].filter(|it| !outage.loses(it.bus))?;
+            Some(Doubt {
+                drawn: vec![(unit.bus, 1.0)],
+                size: of_unit(row),
+            })
+        });
+        branches.chain(units).collect()
+    }
+
+    pub fn trial_of<'o>(&self, outage: &'o Outage) -> Trial<'o> {
         let lost = || outage.generators.iter().filter_map(|row| self.units[*row]);
         let responders = lost().filter(|it| it.weights[0] > 0.0).count();
         let mut trial = Trial {

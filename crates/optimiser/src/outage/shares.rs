@@ -6,13 +6,6 @@ use super::jacobian::Factor;
 use super::{Pair, Point, apply};
 
 impl Point<'_> {
-    /// Gives each bus's fall in per unit if these buses draw so much more.
-    pub fn voltage_falls(&self) -> impl Fn(&mut dyn Iterator<Item = (usize, Complex)>) -> Vec<f64> {
-        let falls = self.falls();
-        let sizes = Vec::from_iter(self.voltages.iter().map(|it| it.norm()));
-        move |drawn| Vec::from_iter(falls(drawn).iter().zip(&sizes).map(|(x, size)| x.im * size))
-    }
-
     /// Gives the MW that enter each branch's first end if these buses draw so much more.
     pub fn flow_rises(&self) -> impl Fn(&mut dyn Iterator<Item = (usize, Complex)>) -> Vec<f64> {
         let falls = self.falls();

@@ -1,8 +1,11 @@
 //! Each live island of the grid with some branches out, and what each contingency takes from it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use crate::{Contingency, Transmission};
+use crate::crew::Crew;
+use crate::{Contingency, Outlook, Transmission};
 
 /// One island. Buses are by their numbers, and branches by their places in the grid's list.
 pub struct Topology {
@@ -36,6 +39,25 @@ impl Outage {
 }
 
 impl Topology {
+    /// Periods with the same islands share them.
+    pub fn by_period(
+        crew: &Crew,
+        grid: &Transmission,
+        outlooks: &[&Outlook],
+        contingencies: &[Contingency],
+    ) -> Vec<Arc<[Self]>> {
+        let states = crew.map(outlooks, |&it| {
+            let is_fed = Vec::from_iter(grid.islands(&it.into()).iter().map(Option::is_some));
+            (&it.branches_out, is_fed)
+        });
+        let kinds = Vec::from_iter(BTreeSet::from_iter(&states));
+        let islands = crew.map(&kinds, |(out, is_fed)| {
+            Arc::<[_]>::from(Self::of_islands(grid, out, is_fed, contingencies))
+        });
+        let own = |state| islands[kinds.partition_point(|it| *it < state)].clone();
+        states.iter().map(own).collect()
+    }
+
     /// From the largest. `is_fed` says which buses have a voltage.
     pub fn of_islands(
         grid: &Transmission,

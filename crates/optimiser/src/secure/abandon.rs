@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::check::SECURE;
 use super::concede::RAMP_REACH;
 use super::{Checked, Guard};
 use crate::day::Candidate;
 use crate::transmission::Conditions;
+use crate::transmission::SECURE;
 use crate::{GridState, Rules, Transmission};
 
 /// A contingency gives way to one that is unsecured in under this share of as many periods.
@@ -29,7 +29,7 @@ fn unsecured(checked: &Checked) -> impl Iterator<Item = usize> {
 
 #[derive(Default)]
 pub struct Losses {
-    /// By period, the contingencies that an audited schedule leaves unsecured.
+    /// By period, the contingencies that a checked schedule leaves unsecured.
     all: Vec<BTreeSet<usize>>,
     /// Those of them that lack reserve.
     short: Vec<BTreeSet<usize>>,

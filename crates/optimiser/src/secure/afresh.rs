@@ -16,7 +16,7 @@ use crate::{Ending, Haste, Hurry, Outcome, Rules, Transmission};
 /// A large grid isn't solved again to gain less than this share of its cost.
 const SLIGHT_GAIN: f64 = 1e-3;
 
-/// Takes an audited schedule, and its bound's [prices](crate::joint::Bound::transfer_prices).
+/// Takes a checked schedule, and its bound's [prices](crate::joint::Bound::transfer_prices).
 pub fn worth_of_higher_limits(
     day: &Day,
     schedule: &Candidate,

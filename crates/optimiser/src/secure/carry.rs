@@ -10,7 +10,7 @@ use grid::Complex;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
-use super::check::{AIMED, Checked, NOTED, rating};
+use super::check::{AIMED, Checked, NOTED};
 use super::guard::{Fit, Guard, Key, Source, Subject};
 use super::watch::Learnt;
 use crate::outage::Point;
@@ -230,7 +230,7 @@ impl Carried {
         {
             let radius = match key.1 {
                 Subject::Flow(place, end) if exists(Source::End(place, end)) => {
-                    Some(AIMED * rating(grid, place))
+                    Some(AIMED * grid.rating_after_trips(place))
                 }
                 Subject::Transfer(_) if is_same => radius.map(f64::from),
                 Subject::Need(_) => None,

@@ -7,36 +7,24 @@ use grid::Complex;
 use super::guard::{Key, Subject};
 use super::reserve::Room;
 use crate::margin::Margins;
-use crate::outage::{Point, Sweep, TRIALS, Trial};
-use crate::{Haste, Hurry, Transmission};
+use crate::outage::{Point, Sweep};
+use crate::transmission::{AS_IT_WAS, SECURE, loading};
+use crate::{Haste, Hurry};
 
-/// Shares of a rating: from which a loading is noted, and listed; which a guard aims at; and past which it is an overload.
+/// Shares of a rating: from which a loading is noted, and listed; and which a guard aims at.
 pub const NOTED: f64 = 0.8;
 pub const LISTED: f64 = 0.98;
 pub const AIMED: f64 = 0.9995;
-pub const SECURE: f64 = 1.002;
-/// A contingency that adds less than this share of the rating leaves a branch as it was.
-pub const AS_IT_WAS: f64 = 1e-3;
 /// The most loadings that one period lists.
 pub const MOST_LISTED: usize = 2000;
-
-/// After a contingency. It is infinite if there is none.
-pub fn rating(grid: &Transmission, place: usize) -> f64 {
-    let branch = &grid.branches[place];
-    let stated = grid.case().branches[branch.row].rate_c_mva;
-    stated.or(branch.rating).unwrap_or(f64::INFINITY)
-}
-
-pub fn loading([first, second]: [Complex; 2]) -> f64 {
-    first.norm_sqr().max(second.norm_sqr()).sqrt()
-}
 
 #[derive(Clone, Copy)]
 pub struct Hit {
     pub contingency: u32,
     pub place: u32,
-    /// Of the rating.
+    /// Of the rating, and the most that the areas' misses may make of that.
     pub share: f32,
+    pub with_misses: f32,
 }
 
 #[derive(Clone)]
@@ -49,7 +37,7 @@ pub struct Response {
 
 #[derive(Clone, Default)]
 pub struct Checked {
-    /// By branch, and then from the worst.
+    /// By branch, and then from the worst with the misses.
     pub hits: Vec<Hit>,
     /// Whether they leave out branches that were as full already.
     pub is_abridged: bool,
@@ -82,11 +70,11 @@ pub fn check(
     (asked, margins): (&[Key], &Margins),
     haste: Hurry,
 ) -> Checked {
-    let mut all: Vec<_> = contingencies.map(|it| (it, point.trial(it))).collect();
-    all.sort_by_cached_key(|it| likeness(point, &it.1));
-    let (contingencies, trials): (Vec<_>, Vec<_>) = all.into_iter().unzip();
     let places = 0..point.grid.branches.len();
-    let ratings: Vec<_> = places.clone().map(|it| rating(point.grid, it)).collect();
+    let ratings: Vec<_> = places
+        .clone()
+        .map(|it| point.grid.rating_after_trips(it))
+        .collect();
     let shares: Vec<_> = places
         .map(|it| loading(point.flow(it)) / ratings[it] + AS_IT_WAS)
         .collect();
@@ -96,23 +84,34 @@ pub fn check(
         ..Checked::default()
     };
     let most = if found.is_abridged { SECURE } else { LISTED };
-    let margins = margins.most_after_trips(point.grid);
-    let mark = |((share, mva), margin): ((&f64, &f64), f64)| {
+    let sizes = Vec::from_iter((0..ratings.len()).map(|it| margins.needed(it).size()));
+    let mark = |((share, mva), margin): ((&f64, &f64), &f64)| {
         (share.clamp(NOTED - margin / mva, most) * mva) as f32
     };
-    let marks = Vec::from_iter(shares.iter().zip(&ratings).zip(margins).map(mark));
+    let marks = Vec::from_iter(shares.iter().zip(&ratings).zip(&sizes).map(mark));
     let room = Room::new(point);
-    for (contingencies, trials) in contingencies.chunks(TRIALS).zip(trials.chunks(TRIALS)) {
+    for (contingencies, trials) in point.in_batches(contingencies) {
+        let trials = &trials;
         if haste() >= Haste::Overdue {
             found.unchecked.extend(contingencies);
             continue;
         }
         sweep.solve(trials);
-        sweep.scan(trials, &marks, |lane, place, mva| {
+        let mut spreads = Vec::new();
+        if margins.are_needed() {
+            let of_unit = |row: usize| margins.of_generator(point, row).size().into();
+            let doubts = trials
+                .iter()
+                .map(|it| point.doubts(it, |at| sizes[at], of_unit));
+            spreads = sweep.spread(trials, doubts.collect());
+        }
+        sweep.scan_with(trials, &marks, &spreads, |lane, place, mva| {
+            let room = sizes[place] as f32 + spreads.get(place).map_or(0.0, |it| it.0[lane]);
             found.hits.push(Hit {
                 contingency: contingencies[lane] as u32,
                 place: place as u32,
                 share: mva / ratings[place] as f32,
+                with_misses: (mva + room) / ratings[place] as f32,
             });
         });
         for (lane, (&contingency, trial)) in contingencies.iter().zip(trials).enumerate() {
@@ -167,17 +166,11 @@ impl Checked {
     }
 
     fn sort(&mut self) {
-        (self.hits).sort_by(|a, b| a.place.cmp(&b.place).then(b.share.total_cmp(&a.share)));
+        (self.hits).sort_by(|a, b| {
+            a.place
+                .cmp(&b.place)
+                .then(b.with_misses.total_cmp(&a.with_misses))
+        });
         self.responses.sort_by(|a, b| b.mw.total_cmp(&a.mw));
     }
-}
-
-/// Sixteen take as many steps as their hardest, and share more of their work if they are near each
-/// other. So they are in order of about how much they move, and then of where.
-pub fn likeness(point: &Point, trial: &Trial) -> (u32, usize) {
-    let opened = point.opened(trial.outage);
-    let opened = opened.map(|(place, end, bus)| (bus, point.flow(place)[end]));
-    let moved = opened.chain(trial.drawn.iter().copied());
-    let (bus, mva) = moved.fold((0, 0.0), |sum, it| (it.0, sum.1 + it.1.l1_norm()));
-    ((mva as u64).max(1).ilog2(), bus)
 }

@@ -4,11 +4,12 @@
 //! That shows when a guard is broken by more than it was at some earlier dispatch. The other broken
 //! ones are then *conceded*: their penalty falls to an ordinary price.
 
-use super::check::{AIMED, Response, SECURE};
+use super::check::{AIMED, Response};
 use super::guard::{CONCEDED_WEIGHT, Guard, Subject};
 use super::watch::Learnt;
 use crate::day::{Candidate, Day};
 use crate::outage::Point;
+use crate::transmission::SECURE;
 
 /// A response is large from this share of the largest that lacks reserve.
 const LARGE_SHARE: f64 = 0.7;

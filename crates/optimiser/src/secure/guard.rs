@@ -52,18 +52,6 @@ impl Fit {
             .map(|(source, shares)| apply(shares, source.at(point)));
         self.offset + terms.sum::<Complex>()
     }
-
-    /// What the areas' misses may add to the sum, given that for each branch.
-    pub fn margin(&self, of: impl Fn(usize) -> Margin) -> Margin {
-        let each = self
-            .terms
-            .iter()
-            .filter_map(|(source, shares)| match *source {
-                Source::End(place, end) => Some(of(place).at_end(end).through(shares)),
-                _ => None,
-            });
-        each.sum()
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -134,11 +122,33 @@ impl Guard {
         }
     }
 
+    /// What the areas' misses may add to its sum, as far as room is kept for that.
+    pub fn margin(&self, margins: &Margins, point: &Point) -> Margin {
+        let place = match self.key.1 {
+            Subject::Flow(place, _) => Some(place).filter(|it| margins.is_kept(*it)),
+            _ => None,
+        };
+        let each = self.fit.terms.iter().map(|(source, shares)| {
+            let own = match *source {
+                Source::End(place, end) => margins.kept(place).at_end(end),
+                Source::Generator(row) if place.is_some() => margins.of_generator(point, row),
+                _ => Margin::default(),
+            };
+            own.through(shares)
+        });
+        let (mut margin, sum) = (each.sum::<Margin>(), self.fit.at(point));
+        let least = place.map_or(0.0, |it| margins.after_trip(self.key.0, it));
+        if least > 0.0 {
+            margin.spread += (sum.norm() + least - margin.worst(sum)).max(0.0);
+        }
+        margin
+    }
+
     /// The same, with room for what the areas' misses may add to the flows in its sum.
     pub fn within(&self, margins: &Margins, point: &Point) -> Self {
         let mut within = self.clone();
         if let Some(radius) = self.radius.filter(|_| margins.exist()) {
-            let margin = self.fit.margin(|place| margins.kept(place)).capped(radius);
+            let margin = self.margin(margins, point).capped(radius);
             let sum = self.fit.at(point);
             within.radius = Some(radius - margin.spread);
             within.fit.offset += margin.shift;

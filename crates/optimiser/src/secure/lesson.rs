@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::check::{AIMED, Checked, Hit, Response, SECURE, check, loading, rating};
+use super::check::{AIMED, Checked, Hit, Response, check};
 use super::fit::fits;
 use super::guard::{Guard, Key, Side, Subject};
 use super::reserve::Room;
@@ -10,6 +10,7 @@ use super::transfer::transfers;
 use super::watch::{Learnt, News};
 use crate::margin::Margins;
 use crate::outage::{Point, Sweep};
+use crate::transmission::SECURE;
 use crate::{Haste, Hurry};
 
 /// A loading gets a guard from this share of its rating.
@@ -87,6 +88,7 @@ pub fn learn(
     };
     lesson.follow_drifts(found);
     lesson.guard_flows(&found.hits);
+    lesson.guard_audited();
     lesson.guard_reserve(found, Side::Up);
     lesson.guard_reserve(found, Side::Down);
     lesson.guard_transfers(sweep, &found.unsolved, haste);
@@ -199,14 +201,12 @@ impl Lesson<'_> {
             let place = hits[0].place as usize;
             let (subjects, mva) = (
                 [0, 1].map(|end| Subject::Flow(place, end)),
-                rating(self.point.grid, place),
+                self.point.grid.rating_after_trips(place),
             );
-            let mut worst = Vec::from_iter(hits.iter().map(|it| (it, self.share_with_misses(it))));
-            worst.sort_by(|a, b| b.1.total_cmp(&a.1));
-            let worst = worst.into_iter().map(|(it, with_misses)| {
+            let worst = hits.iter().map(|it| {
                 let share = f64::from(it.share);
                 let excess = (share > SECURE).then_some((share - AIMED) * mva);
-                (it.contingency as usize, with_misses > GUARDED, excess)
+                (it.contingency as usize, it.with_misses > GUARDED, excess)
             });
             self.guard(
                 &subjects,
@@ -216,17 +216,16 @@ impl Lesson<'_> {
         }
     }
 
-    /// An estimate, before there is a fit: a branch takes the same part of what trips as of its misses.
-    fn share_with_misses(&self, hit: &Hit) -> f32 {
-        let (point, margins, place) = (self.point, &self.learnt.margins, hit.place as usize);
-        let mva = rating(point.grid, place);
-        let rise = (f64::from(hit.share) * mva - loading(point.flow(place))).max(0.0);
-        let tripped = point.topology.outages[hit.contingency as usize]
-            .branches
-            .iter();
-        let part =
-            |&it: &usize| (rise / loading(point.flow(it))).min(1.0) * margins.needed(it).size();
-        hit.share + ((margins.needed(place).size() + tripped.map(part).sum::<f64>()) / mva) as f32
+    /// An audit found these short of room, whatever a check makes of them.
+    fn guard_audited(&mut self) {
+        let (learnt, topology) = (&mut *self.learnt, self.point.topology);
+        for (contingency, place) in learnt.margins.audited_trips() {
+            let keys = [0, 1].map(|end| (contingency, Subject::Flow(place, end)));
+            if topology.is_closed[place] {
+                learnt.suspects.insert(contingency);
+                (self.wanted).extend(keys.iter().filter(|it| !learnt.fitted.contains_key(it)));
+            }
+        }
     }
 
     fn guard_reserve(&mut self, found: &Checked, side: Side) {
@@ -301,7 +300,7 @@ impl Lesson<'_> {
     fn finish(mut self, sweep: &mut Sweep, haste: Hurry) -> News {
         for (key, fit) in fits(self.point, sweep, &self.wanted, haste) {
             let radius = match key.1 {
-                Subject::Flow(place, _) => Some(AIMED * rating(self.point.grid, place)),
+                Subject::Flow(place, _) => Some(AIMED * self.point.grid.rating_after_trips(place)),
                 _ => None,
             };
             // If the branch never came near its rating before, this was secure then.

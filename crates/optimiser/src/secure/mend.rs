@@ -2,14 +2,14 @@
 //!
 //! That is mostly the plans, where the whole day's steps have failed. Ramps keep those from being reviewed as they are solved.
 
-use super::rounds::{audit, audit_one, dispatch_somehow};
+use super::rounds::{check_all, check_one, dispatch_somehow};
 use crate::day::{Candidate, Day};
 use crate::ramp::{Corridors, join_afresh};
 use crate::{Haste, Hurry};
 
 const MOST_TRIES: usize = 4;
 
-/// Takes one that has been audited.
+/// Takes one that has been checked.
 pub fn mend(day: &Day, schedule: &mut Candidate, haste: Hurry) {
     let surprise = |it: &Candidate| it.periods.iter().map(|it| it.surprise).sum::<f64>();
     for _ in 0..MOST_TRIES {
@@ -18,7 +18,7 @@ pub fn mend(day: &Day, schedule: &mut Candidate, haste: Hurry) {
         }
         day.set_restless(true);
         let (mut found, _) = join_afresh(day, schedule, &|| schedule.periods.clone(), haste);
-        audit(day, &mut found, haste);
+        check_all(day, &mut found, haste);
         if found.is_lawful() && surprise(&found) < surprise(schedule) && haste() < Haste::Overdue {
             *schedule = found;
         }
@@ -45,7 +45,7 @@ pub fn mend_apart(day: &Day, schedule: &mut Candidate, haste: Hurry) {
             if !found.is_balanced || found.penalty > best.penalty || found.cost >= best.cost {
                 break;
             }
-            surprise = audit_one(&day.model, &day.outlooks[period], &mut found, haste);
+            surprise = check_one(&day.model, &day.outlooks[period], &mut found, haste);
             if found.cost < best.cost && haste() < Haste::Overdue {
                 // Neither a held area nor a confined unit can set a price, as each does in the optimum.
                 found.state.prices = best.state.prices;

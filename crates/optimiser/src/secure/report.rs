@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use summary::{Loading, Security, Split, Trouble, Verdict};
 
 use super::carry::{self, Carried, Hindsight, Legacy};
-use super::check::{AS_IT_WAS, Checked, Hit, LISTED, MOST_LISTED, SECURE, loading, rating};
+use super::check::{Checked, Hit, LISTED, MOST_LISTED};
+use crate::transmission::{AS_IT_WAS, SECURE, loading};
 
 use crate::Hurry;
 use crate::day::{Candidate, Day};
@@ -39,8 +40,8 @@ pub fn gravity(trouble: &Trouble) -> f64 {
     }
 }
 
-/// Takes a schedule that has been [audited](super::audit).
-pub fn report(day: &Day, schedule: &Candidate, haste: Hurry) -> Security {
+/// Takes a schedule that has been [checked](super::check_all), and for each period the contingencies whose room wasn't.
+pub fn report(day: &Day, schedule: &Candidate, unchecked: &[Vec<usize>], haste: Hurry) -> Security {
     let (model, contingencies) = (&day.model, &day.model.rules.contingencies);
     if contingencies.is_empty() || !schedule.is_balanced {
         return Security::default();
@@ -50,7 +51,7 @@ pub fn report(day: &Day, schedule: &Candidate, haste: Hurry) -> Security {
         let watch = outlook.watch.as_ref().expect("each period has one");
         let given = (model.grid, model.rules);
         let islands = watch.each(given, outlook, &dispatch.state, |rank, point, learnt| {
-            let checked = dispatch.checked.as_ref().expect("it has been audited");
+            let checked = dispatch.checked.as_ref().expect("it has been checked");
             (
                 Findings::new(period, point, &checked[rank].tried_again(point, haste)),
                 Carried::new(
@@ -65,7 +66,10 @@ pub fn report(day: &Day, schedule: &Candidate, haste: Hurry) -> Security {
         islands.into_iter().unzip()
     });
     let (findings, carried): (Vec<Vec<_>>, Vec<Vec<_>>) = periods.into_iter().unzip();
-    let periods = Vec::from_iter(findings.into_iter().map(Findings::of_all));
+    let mut periods = Vec::from_iter(findings.into_iter().map(Findings::of_all));
+    for (findings, unchecked) in periods.iter_mut().zip(unchecked) {
+        (unchecked.iter()).for_each(|it| note(&mut findings.troubles, *it, Trouble::Unchecked));
+    }
     let names = Vec::from_iter(contingencies.iter().map(|it| it.name.clone()));
     let mut security = Security {
         is_abridged: periods.iter().any(|it| it.is_abridged),
@@ -205,6 +209,7 @@ impl Findings {
                 contingency,
                 place,
                 share,
+                ..
             },
         ) in hits.iter().enumerate()
         {
@@ -212,7 +217,7 @@ impl Findings {
                 (contingency as usize, place as usize, f64::from(share));
             let (branch, rating_mva) = (
                 point.grid.branches[place].row as u32 + 1,
-                rating(point.grid, place),
+                point.grid.rating_after_trips(place),
             );
             let loading_mva = share * rating_mva;
             if rank < MOST_LISTED {
@@ -237,7 +242,10 @@ impl Findings {
                 .filter(|it| !checked.is_abridged && studied.binary_search(it).is_err()),
         );
         for (place, branch) in point.grid.branches.iter().enumerate() {
-            let (mva, most) = (loading(point.flow(place)), rating(point.grid, place));
+            let (mva, most) = (
+                loading(point.flow(place)),
+                point.grid.rating_after_trips(place),
+            );
             if mva > LISTED * most {
                 loadings.extend(
                     elsewhere

@@ -1,8 +1,5 @@
 //! When the whole day's contingencies are checked.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
 use grid::Complex;
 
 use super::carry::{Hindsight, Legacy};
@@ -36,19 +33,8 @@ pub fn set_watches(
     if rules.contingencies.is_empty() {
         return Hindsight::default();
     }
-    let states = crew.map(&*outlooks, |it| {
-        let is_fed = Vec::from_iter(grid.islands(it).iter().map(Option::is_some));
-        (it.branches_out.clone(), is_fed)
-    });
-    let kinds = Vec::from_iter(BTreeSet::from_iter(&states));
-    let islands = crew.map(&kinds, |(out, is_fed)| {
-        Arc::<[_]>::from(Topology::of_islands(
-            grid,
-            out,
-            is_fed,
-            &rules.contingencies,
-        ))
-    });
+    let plain = Vec::from_iter(outlooks.iter().map(|it| &**it));
+    let islands = Topology::by_period(crew, grid, &plain, &rules.contingencies);
     let (bytes, later) = rules
         .carried
         .as_ref()
@@ -59,15 +45,9 @@ pub fn set_watches(
             hindsight,
         },
         idle,
-    ) = (
-        carry::decode(grid, rules, bytes),
-        GridState::idle(grid.case()),
-    );
+    ) = (carry::decode(grid, rules, bytes), GridState::idle(grid));
     crew.map(outlooks.iter_mut().enumerate(), |(period, outlook)| {
-        let watch = Watch::new(
-            islands[kinds.partition_point(|it| **it < states[period])].clone(),
-            &outlook.margins,
-        );
+        let watch = Watch::new(islands[period].clone(), &outlook.margins);
         if let Some(carried) = carried.get(period.saturating_add(later)).or(carried.last()) {
             let equipment = carry::equipment(grid, rules, outlook);
             watch.each((grid, rules), outlook, &idle, |rank, point, learnt| {
@@ -173,17 +153,17 @@ fn scout(day: &Day, periods: &mut [Bold], round: usize, haste: Hurry) {
 
 /// Checks a schedule against every contingency, and charges it for what its guards had not foreseen.
 /// Returns each period's MVA of that.
-pub fn audit(day: &Day, schedule: &mut Candidate, haste: Hurry) -> Vec<f64> {
+pub fn check_all(day: &Day, schedule: &mut Candidate, haste: Hurry) -> Vec<f64> {
     let (model, periods) = (&day.model, day.outlooks.iter().zip(&mut schedule.periods));
     let surprises = day.crew.map(periods, |(outlook, dispatch)| {
-        audit_one(model, outlook, dispatch, haste)
+        check_one(model, outlook, dispatch, haste)
     });
     schedule.cost += surprises.iter().sum::<f64>() * model.penalties.insecure_per_mva;
     surprises
 }
 
 /// The same for one period, unless it has been checked.
-pub fn audit_one(
+pub fn check_one(
     model: &Model,
     outlook: &Conditions,
     dispatch: &mut Dispatch,
@@ -204,10 +184,17 @@ pub fn audit_one(
 }
 
 impl GridState {
-    /// With no power anywhere.
-    pub(crate) fn idle(case: &grid::matpower::Case) -> Self {
+    /// With no power anywhere, and so with the angles that its transformers give.
+    pub(crate) fn idle(grid: &Transmission) -> Self {
+        let (case, unloaded) = (grid.case(), |bus: usize| {
+            Complex::cis(grid.unloaded[bus].im)
+        });
         Self {
-            voltages: vec![Complex::ONE; case.buses.len()],
+            voltages: Vec::from_iter(
+                grid.numbers
+                    .iter()
+                    .map(|it| it.map_or(Complex::ONE, unloaded)),
+            ),
             generation: vec![Complex::ZERO; case.generators.len()],
             dc_flows: vec![[Complex::ZERO; 2]; case.dc_lines.len()],
             ..Self::default()

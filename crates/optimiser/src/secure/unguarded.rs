@@ -27,6 +27,7 @@ pub fn without_guards(
     let plain = Rules {
         ramps: rules.ramps.clone(),
         responses: rules.responses.clone(),
+        are_loads_independent: rules.are_loads_independent,
         ..Rules::default()
     };
     let mut outcome = solve(&plain);

@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use grid::Complex;
-
-use super::check::{Checked, SECURE, check};
-use super::guard::{Fit, Guard, Key, Side, Subject};
+use super::check::{Checked, check};
+use super::guard::{Guard, Key, Side, Subject};
 use super::lesson::learn;
 use super::reserve::{NEED_SHARE, Room};
 use crate::margin::Margins;
 use crate::network::Model;
 use crate::outage::{Point, Sweep, Topology};
 use crate::transmission::Conditions;
+use crate::transmission::SECURE;
 use crate::{GridState, Hurry, Outlook, Rules, Transmission};
 
 /// With no more branches times contingencies than this, every review checks them all.
@@ -156,13 +155,13 @@ impl Watch {
             .collect()
     }
 
-    /// For each guard of a flow: its contingency, its branch's place, that flow, and its fit.
-    pub fn guarded_flows(
+    /// For each guard of a flow: its contingency and its branch's place, and the loading that it expects of the worst miss.
+    pub fn with_misses(
         &self,
         model: &Model,
         outlook: &Outlook,
         state: &GridState,
-    ) -> Vec<(usize, usize, Complex, Fit)> {
+    ) -> Vec<((usize, usize), f64)> {
         let islands = self.each(
             (model.grid, model.rules),
             outlook,
@@ -170,7 +169,8 @@ impl Watch {
             |_, point, learnt| {
                 Vec::from_iter(learnt.fitted.values().filter_map(|it| match it.key {
                     (contingency, Subject::Flow(place, _)) => {
-                        Some((contingency, place, it.fit.at(point), it.fit.clone()))
+                        let margin = it.margin(&learnt.margins.of_branches(), point);
+                        Some(((contingency, place), margin.worst(it.fit.at(point))))
                     }
                     _ => None,
                 }))

@@ -7,6 +7,7 @@ mod branch;
 mod cost;
 mod near;
 mod outlook;
+mod rating;
 mod role;
 mod supply;
 mod unloaded;
@@ -22,6 +23,7 @@ pub use bid::Bid;
 pub(crate) use branch::{AngleLimits, Branch, Branches};
 pub(crate) use outlook::Conditions;
 pub use outlook::Outlook;
+pub(crate) use rating::{AS_IT_WAS, SECURE, loading};
 pub use role::Role;
 pub(crate) use supply::{Owner, Supply, Way};
 

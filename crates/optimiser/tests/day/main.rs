@@ -6,6 +6,7 @@ mod by_hand;
 mod bypass;
 mod cycles;
 mod equipment;
+mod extremes;
 mod fleet;
 mod haste;
 mod head_start;

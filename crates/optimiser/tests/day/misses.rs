@@ -70,21 +70,20 @@ fn a_line_that_exports_keeps_room_only_for_more_sun() {
 }
 
 #[test]
-fn the_weather_adds_in_full_and_many_areas_loads_do_not() {
+fn misses_add_in_full_unless_many_areas_loads_are_said_to_be_independent() {
     let weather = Miss {
         p_mw: [0.0, 0.5],
         ..LESS_SUN
     };
-    for (areas, miss, mva) in [
-        (36, weather, 18.0),
-        (4, of_loads(2.0), 8.0),
-        (36, of_loads(0.5), 9.0),
+    for (areas, miss, [shared, independent]) in [
+        (36, weather, [18.0, 18.0]),
+        (4, of_loads(2.0), [8.0, 8.0]),
+        (36, of_loads(0.5), [18.0, 9.0]),
     ] {
-        assert_near(
-            loading_mva(&behind_a_line(areas, miss)),
-            80.0 - 1.1 * mva,
-            0.2,
-        );
+        let mut fleet = behind_a_line(areas, miss);
+        assert_near(loading_mva(&fleet), 80.0 - 1.1 * shared, 0.2);
+        fleet.rules.are_loads_independent = true;
+        assert_near(loading_mva(&fleet), 80.0 - 1.1 * independent, 0.2);
     }
 }
 
@@ -127,7 +126,7 @@ fn room_that_no_schedule_can_keep_is_named() {
             (shortage.branch, shortage.contingency.is_some()),
             (1, has_twin)
         );
-        assert_near(shortage.loading_mva, 75.0 + 11.0, 0.2);
+        assert_near(shortage.loading_mva, 75.0 + 10.0, 0.2);
     }
 }
 

@@ -106,6 +106,7 @@ impl Inputs {
             responses,
             contingencies: self.contingencies.all.clone(),
             carried: earlier.carried.clone(),
+            ..Rules::default()
         }
     }
 

@@ -5,6 +5,9 @@
 
 mod reading;
 mod rough;
+mod spread;
+
+pub use spread::Doubt;
 
 use grid::Complex;
 use grid::lanes::{C32, C32s, F32, F32s};
@@ -217,11 +220,8 @@ impl<'a> Sweep<'a> {
     /// Solves those that chord steps can, which are well short of collapse.
     pub fn solve_easy(&mut self, trials: &[Trial]) {
         self.begin(trials);
-        let mut is_open: [_; TRIALS] = std::array::from_fn(|lane| {
-            trials
-                .get(lane)
-                .is_some_and(|it| it.weighting == 0 && !self.point.rests_on_converters())
-        });
+        let mut is_open: [_; TRIALS] =
+            std::array::from_fn(|lane| trials.get(lane).is_some_and(|it| self.suits_chords(it)));
         self.progress = [Progress::NONE; TRIALS];
         self.is_solved = [false; TRIALS];
         for step in 0..MOST_STEPS {
@@ -245,23 +245,34 @@ impl<'a> Sweep<'a> {
         }
     }
 
+    fn suits_chords(&self, trial: &Trial) -> bool {
+        trial.weighting == 0 && !self.point.rests_on_converters()
+    }
+
+    /// With all above it in the elimination tree.
+    fn add_to_path(&mut self, mut bus: usize) {
+        let pattern = self.factor.pattern;
+        while !std::mem::replace(&mut self.is_on_path[bus], true) {
+            self.path.push(bus);
+            if bus != self.factor.root {
+                bus = pattern.rows()[pattern.column(bus).start] as usize;
+            }
+        }
+    }
+
     fn begin(&mut self, trials: &[Trial]) {
-        let (root, pattern) = (self.factor.root, self.factor.pattern);
         for bus in self.path.drain(..) {
             self.is_on_path[bus] = false;
         }
         self.masks.truncate(2);
         self.corrections[trials.len()..].fill_with(Correction::default);
-        for (lane, (trial, correction)) in trials.iter().zip(&mut self.corrections).enumerate() {
-            correction.begin(self.point, trial, root);
-            for mut bus in correction.buses().chain(trial.drawn.iter().map(|it| it.0)) {
-                while !std::mem::replace(&mut self.is_on_path[bus], true) {
-                    self.path.push(bus);
-                    if bus != root {
-                        bus = pattern.rows()[pattern.column(bus).start] as usize;
-                    }
-                }
+        for (lane, trial) in trials.iter().enumerate() {
+            let mut correction = std::mem::take(&mut self.corrections[lane]);
+            correction.begin(self.point, trial, self.factor.root);
+            for bus in correction.buses().chain(trial.drawn.iter().map(|it| it.0)) {
+                self.add_to_path(bus);
             }
+            self.corrections[lane] = correction;
             for &bus in &trial.released {
                 let mask = &mut self.nodes[bus].mask;
                 if *mask == 0 {

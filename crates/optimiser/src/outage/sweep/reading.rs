@@ -8,9 +8,14 @@ use crate::lanes::*;
 use crate::outage::Trial;
 
 impl Sweep<'_> {
+    /// The change in a bus's voltage, as a share of it.
+    pub fn change(&self, lane: usize, bus: usize) -> Complex {
+        read(&self.w[bus], lane)
+    }
+
     /// The size of a bus's voltage, over what it was.
     pub fn voltage_share(&self, lane: usize, bus: usize) -> f64 {
-        (1.0 + read(&self.w[bus], lane)).norm_sqr().sqrt()
+        (1.0 + self.change(lane, bus)).norm_sqr().sqrt()
     }
 
     /// For each of these buses, which are in order, the Mvar that its generators must add.
@@ -53,7 +58,18 @@ impl Sweep<'_> {
     }
 
     /// Calls `found` with the lane, the branch and the MVA of each loading above its branch's mark.
-    pub fn scan(&self, trials: &[Trial], marks: &[f32], mut found: impl FnMut(usize, usize, f32)) {
+    pub fn scan(&self, trials: &[Trial], marks: &[f32], found: impl FnMut(usize, usize, f32)) {
+        self.scan_with(trials, marks, &[], found);
+    }
+
+    /// The same for each that its [spread](Self::spread) may take above the mark, if there are any.
+    pub fn scan_with(
+        &self,
+        trials: &[Trial],
+        marks: &[f32],
+        spreads: &[F32s],
+        mut found: impl FnMut(usize, usize, f32),
+    ) {
         let mut high = Vec::new();
         dispatch!(simd => {
             for (place, (link, mark)) in self.links.iter().zip(marks).enumerate() {
@@ -65,15 +81,16 @@ impl Sweep<'_> {
                     let own = C32::new(square * power.re, square * power.im);
                     most = most.max(swings[end].mul_add(link.across[end], own).norm_sqr());
                 }
-                if most.simd_gt(mark * mark).any_true() {
-                    high.push((place, most.sqrt().to_array()));
+                let left = -spreads.get(place).unwrap_or(&F32s::ZERO).load(simd) + *mark;
+                if most.simd_gt(left * left.abs()).any_true() {
+                    high.push((place, most.sqrt().to_array(), left.to_array()));
                 }
             }
         });
-        for (place, loadings) in high {
+        for (place, loadings, marks) in high {
             let bus = self.links[place].buses[0] as usize;
             for (lane, Trial { outage, .. }) in trials.iter().enumerate() {
-                let is_high = self.is_solved[lane] && loadings[lane] > marks[place];
+                let is_high = self.is_solved[lane] && loadings[lane] > marks[lane];
                 if is_high && !outage.branches.contains(&place) && !outage.loses(bus) {
                     found(lane, place, loadings[lane]);
                 }

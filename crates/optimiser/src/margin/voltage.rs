@@ -1,13 +1,12 @@
 //! The room that voltages keep for the areas' stated errors.
 
-mod needs;
-
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use summary::{Miss, VoltageShortage};
 
-use super::SLACK;
+use super::sums::stated;
+use crate::audit::Audit;
 use crate::crew::Crew;
 use crate::{Ending, GridState, Outcome, Problem};
 
@@ -15,9 +14,11 @@ use crate::{Ending, GridState, Outcome, Problem};
 pub type Room = Arc<[[f64; 2]]>;
 
 /// A solve that goes on from a rehearsal keeps between these multiples of the need.
-const KEPT: [f64; 2] = [1.05, 1.3];
+const KEPT: [f64; 2] = [1.15, 1.4];
+/// A further solve keeps this multiple, since the need changes with the schedule.
+const SLACK: f64 = 1.2;
 /// The plans' dispatch stands for the schedule's, and for its neighbours'. So this multiple of its need is kept.
-const FORESEEN: f64 = 1.2;
+const FORESEEN: f64 = 1.3;
 /// Passing a limit by less than this is rounding, in per unit.
 const ROUNDING_PU: f64 = 1e-4;
 
@@ -36,10 +37,10 @@ impl Voltages<'_> {
         self.judge(outcome).outcome
     }
 
-    /// Whether any area states errors.
+    /// Whether any area states errors, or has a tolerance.
     pub fn may_be_missed(&self) -> bool {
         let states_errors =
-            |period| (self.0.areas.iter()).any(|it| it.may_miss(period).1 != Miss::default());
+            |period| (self.0.areas.iter()).any(|it| it.may_miss(period) != (0.0, Miss::default()));
         (0..self.0.outlooks.len()).any(states_errors)
     }
 
@@ -52,7 +53,14 @@ impl Voltages<'_> {
             areas,
             ..
         } = self.0;
-        needs::needs(crew, (grid, rules), outlooks, areas, states)
+        let audit = Audit {
+            grid,
+            rules,
+            outlooks: outlooks.iter().collect(),
+            states: states.to_vec(),
+            misses: &stated(rules, outlooks.len(), areas),
+        };
+        audit.voltages(crew)
     }
 
     pub(super) fn judge(&self, mut outcome: Outcome) -> Judged {
