@@ -113,7 +113,7 @@ function worst(outages, { contingencies, unsecured }, start) {
     `${unsecured_periods}`,
   ];
   const headings = ["Contingency", "At its worst", "When (UTC)", "Periods not secured"];
-  const empty = contingencies ? "None that was studied comes near a limit" : "None was studied";
+  const empty = contingencies ? "None that was studied takes a line near its rating at the setpoints" : "None was studied";
   return section("Worst outages", table(headings, outages.map(row), empty), abridged(outages, unsecured));
 }
 

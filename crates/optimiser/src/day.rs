@@ -7,7 +7,7 @@ use grid::Complex;
 use crate::area::{AreaSet, Point, Tariff, exchange_in};
 use crate::crew::Crew;
 use crate::joint::Joint;
-use crate::leads::Listener;
+use crate::leads::{Listener, Sentinel};
 use crate::network::{CLEAR_SHARE, Dispatch, Model, SLIGHT_SHARE, Site, weighed};
 use crate::ramp::{Slopes, Warm, join, join_afresh};
 use crate::secure::{dispatch_securely, dispatch_somehow, scout_plans};
@@ -34,6 +34,7 @@ pub struct Day<'a> {
     pub rehearsal: Option<&'a HeadStart>,
     /// Who is told of the setpoints of these areas as soon as they are fixed.
     pub listener: Option<(&'a Listener, &'a [Area<'a>])>,
+    pub sentinel: Option<&'a Sentinel>,
 }
 
 #[derive(Clone, Copy)]
@@ -298,6 +299,7 @@ impl<'a> Day<'a> {
             leaves_start: false,
             rehearsal: None,
             listener: None,
+            sentinel: None,
         }
     }
 

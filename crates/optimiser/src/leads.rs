@@ -15,6 +15,9 @@ pub(crate) type Ends = Vec<(Conditions<'static>, Saved)>;
 /// Takes each area's setpoints, as [`Outcome::setpoints`](crate::Outcome::setpoints) has them.
 pub type Listener = dyn Fn(Vec<Vec<Vec<f64>>>) + Send + Sync;
 
+/// Takes an area's place, and the least and the most P and Q to which a step has taken it. Those are all in its set.
+pub type Sentinel = dyn Fn(usize, [[f64; 2]; 2]) + Send + Sync;
+
 type Latest = Option<(Case, Arc<Ends>)>;
 
 #[derive(Clone, Default)]
@@ -24,6 +27,7 @@ pub struct Leads {
     is_at_leisure: bool,
     pub(crate) head_start: Option<Arc<HeadStart>>,
     pub(crate) listener: Option<Arc<Listener>>,
+    pub(crate) sentinel: Option<Arc<Sentinel>>,
 }
 
 impl Leads {
@@ -48,6 +52,14 @@ impl Leads {
     pub fn telling(&self, listener: Arc<Listener>) -> Self {
         Self {
             listener: Some(listener),
+            ..self.clone()
+        }
+    }
+
+    /// The same leads, for a solve that shows after each step how far the areas have gone.
+    pub fn watched_by(&self, sentinel: Arc<Sentinel>) -> Self {
+        Self {
+            sentinel: Some(sentinel),
             ..self.clone()
         }
     }

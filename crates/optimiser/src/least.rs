@@ -158,6 +158,7 @@ pub fn optimise_as_taught(
             let mut day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
             day.model.penalties.insecure_per_mva *= weight;
             day.listener = leads.listener.as_deref().map(|it| (it, areas));
+            day.sentinel = leads.sentinel.as_deref();
             day.rehearsal = rehearsal.filter(|_| weight == 1.0);
             // A slow day that may have to be solved again for room goes on from there.
             let may_lack_room = weight == 1.0 && straight::suits(&day) && day.has_margins();
@@ -313,6 +314,7 @@ fn lessen_violation(
         areas,
         strictness,
     );
+    strict.sentinel = day.sentinel;
     strict.model.penalties.insecure_per_mva =
         ordinary.penalties.insecure_per_mva * (ordinary.money / strict.model.money);
     let raised = |it: &Candidate| it.clone().repriced(ordinary, &strict.model);

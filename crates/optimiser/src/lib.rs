@@ -19,6 +19,7 @@ mod day;
 mod dense;
 mod direction;
 mod distant;
+mod edited;
 mod head_start;
 mod incumbent;
 mod joint;
@@ -43,6 +44,7 @@ mod transmission;
 mod unordered;
 
 pub use area::{AreaSet, Bounds, ORDER_TOLERANCE_MW, Room, Shape, TEAM, Unusable, grouped};
+pub use edited::Edited;
 pub use head_start::HeadStart;
 pub use leads::Leads;
 pub use least::{optimise, optimise_from, probe};
@@ -50,6 +52,7 @@ pub use network::{Bottleneck, Breach, GridState};
 pub use outage::WhatIf;
 pub use problem::{
     Area, Contingency, Ending, Haste, Hurry, Offer, Outcome, Prices, Problem, Ramp, Rules,
+    each_violation,
 };
 pub use rough::schedule_roughly;
 pub use secure::{Harm, ReactiveBreach, optimise_unguarded, reactive_study};

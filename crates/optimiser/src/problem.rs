@@ -243,7 +243,7 @@ impl Outcome {
 
     /// Whether to take that of the same day [at leisure](crate::Leads::at_leisure), which must have no more violation.
     pub fn gives_way_to(&self, searched: &Self) -> bool {
-        crate::least::is_as_lawful(searched, self)
+        searched.is_as_lawful_as(self)
     }
 
     /// With the zero of all its costs moved.
@@ -260,17 +260,61 @@ impl Outcome {
         self
     }
 
+    /// Of a solve that was given up because of these areas' sets.
+    pub fn spoilt_by(self, doubtful_areas: Vec<usize>) -> Self {
+        Self {
+            ending: Ending::Failed,
+            doubtful_areas,
+            ..self
+        }
+    }
+
+    /// Whether its areas' sets may have kept it from relieving a violation, or from most of the savings.
+    pub fn may_be_spoilt(&self) -> bool {
+        let Costs {
+            cost,
+            cost_on_plan,
+            cost_lower_bound,
+            ..
+        } = self.costs;
+        let is_poor = match self.ending {
+            Ending::Unproven => true,
+            Ending::Stopped => cost_on_plan - cost < cost - cost_lower_bound,
+            _ => false,
+        };
+        is_poor && !self.doubtful_areas.is_empty()
+    }
+
+    /// Whether it shows that the areas that were left out of it had spoilt that solve.
+    pub fn mends(&self, spoilt: &Self) -> bool {
+        let savings = |it: &Self| it.costs.cost_on_plan - it.costs.cost;
+        let is_better = match spoilt.violations.is_none() {
+            true => self.ending == Ending::Optimal && savings(self) > 2.0 * savings(spoilt),
+            false => !spoilt.is_as_lawful_as(self),
+        };
+        is_better && self.is_as_lawful_as(spoilt)
+    }
+
+    fn is_as_lawful_as(&self, other: &Self) -> bool {
+        crate::least::is_as_lawful(self, other)
+    }
+
     /// In order of period.
     pub fn each_violation(&self) -> impl Iterator<Item = Violation> {
-        (0..).zip(&self.periods).flat_map(|(period, state)| {
-            state.breaches.iter().map(move |it| Violation {
-                kind: it.kind,
-                element: it.element.clone(),
-                period,
-                excess: it.excess,
-            })
-        })
+        each_violation(&self.periods)
     }
+}
+
+/// In order of period.
+pub fn each_violation(periods: &[GridState]) -> impl Iterator<Item = Violation> {
+    (0..).zip(periods).flat_map(|(period, state)| {
+        state.breaches.iter().map(move |it| Violation {
+            kind: it.kind,
+            element: it.element.clone(),
+            period,
+            excess: it.excess,
+        })
+    })
 }
 
 impl fmt::Display for Outcome {

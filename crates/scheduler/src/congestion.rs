@@ -68,39 +68,33 @@ pub fn congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
     all
 }
 
-/// A branch's row from 1, for each period in which its rating binds in the intact grid though it isn't
-/// congested, since it keeps room for the areas' errors.
-pub fn binding_by_room(case: &Case, periods: &[GridState]) -> impl Iterator<Item = usize> {
-    periods.iter().flat_map(|state| {
-        let intact = state
-            .bottlenecks
-            .iter()
-            .filter(|it| it.contingency.is_none());
-        let has_room =
-            |row: &usize| state.loading_mva(*row) < CONGESTED_SHARE * case.branches[*row].rate_mva;
-        intact
-            .map(|it| it.branch)
-            .filter(has_room)
-            .map(|row| row + 1)
-    })
-}
-
+/// Those at their ratings, or held back by the room that they keep for a trip or for the areas' errors.
 /// The greatest excess comes first, since a larger imbalance hides it in `overload_mw`.
 pub fn all_congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
-    let congestion = |row: usize, rating_mva: f64, loads: Vec<f64>| Congestion {
+    let congestion = |row: usize, rating_mva: f64, loads: Vec<f64>, periods: usize| Congestion {
         branch: row as u32 + 1,
         from_bus: case.buses[case.branches[row].from].id,
         to_bus: case.buses[case.branches[row].to].id,
         rating_mva,
         peak_mva: loads.iter().copied().fold(0.0, f64::max),
-        periods: (loads.iter())
-            .filter(|mva| **mva >= CONGESTED_SHARE * rating_mva)
-            .count() as u32,
+        periods: periods as u32,
     };
     let ratings = case.branches.iter().map(|it| it.rate_mva).enumerate();
     let loaded = ratings.filter(|it| it.1 > 0.0).map(|(row, rating)| {
         let loads = periods.iter().map(|state| state.loading_mva(row));
-        congestion(row, rating, loads.collect())
+        let is_full = |state: &&GridState| {
+            state.loading_mva(row) >= CONGESTED_SHARE * rating
+                || state
+                    .bottlenecks
+                    .binary_search_by_key(&row, |it| it.branch)
+                    .is_ok()
+        };
+        congestion(
+            row,
+            rating,
+            loads.collect(),
+            periods.iter().filter(is_full).count(),
+        )
     });
     let mut excesses = BTreeMap::<_, Vec<_>>::new();
     for breach in periods.iter().flat_map(|state| &state.breaches) {
@@ -111,7 +105,10 @@ pub fn all_congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
                 .push(breach.excess);
         }
     }
-    let turned = (excesses.into_iter()).map(|(row, all)| congestion(row, 0.0, all));
+    let turned = (excesses.into_iter()).map(|(row, all)| {
+        let periods = all.len();
+        congestion(row, 0.0, all, periods)
+    });
     let mut congested: Vec<_> = loaded.chain(turned).filter(|it| it.periods > 0).collect();
     let overload_kva = |line: &Congestion| (1e3 * (line.peak_mva - line.rating_mva)) as u64;
     congested.sort_by_key(|line| Reverse((overload_kva(line), line.periods)));

@@ -333,7 +333,7 @@ impl Gate {
                 let now = self.client.frozen(cycle).await?;
                 let schedule = amend::amended(
                     &candidate.solved.inputs,
-                    &candidate.schedule,
+                    (&candidate.schedule, &candidate.solved.plan),
                     &candidate.frozen,
                     &now,
                 )?;

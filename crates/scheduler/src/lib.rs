@@ -12,6 +12,7 @@ mod deliveries;
 pub mod desk;
 mod drafts;
 mod earlier;
+mod enrolment;
 mod fetching;
 mod gate;
 mod heartbeat;

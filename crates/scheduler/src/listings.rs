@@ -130,7 +130,17 @@ pub fn encode(
     security: &Security,
     desk: &desk::Stored,
 ) -> Vec<u8> {
-    let lists: Lists = LISTINGS.map(|listing| {
+    join(&lists(case, periods), violations, security, desk)
+}
+
+/// With these periods' flows and voltages, and the generators' schedules as they were.
+pub fn with_flows([generators, ..]: Lists, case: &Case, periods: &[GridState]) -> Lists {
+    let [_, flows, dc_lines, buses] = lists(case, periods);
+    [generators, flows, dc_lines, buses]
+}
+
+fn lists(case: &Case, periods: &[GridState]) -> Lists {
+    LISTINGS.map(|listing| {
         let element = |(row, labels)| {
             let values = periods.iter().map(|state| (listing.values)(state, row));
             Element::new(labels, listing.series.len(), values)
@@ -140,8 +150,7 @@ pub fn encode(
             .enumerate()
             .map(element)
             .collect()
-    });
-    join(&lists, violations, security, desk)
+    })
 }
 
 pub fn join(

@@ -154,7 +154,7 @@ impl Lookout {
 /// The solve needs no ties.
 fn frozen(status: AreaStatus) -> FrozenArea {
     FrozenArea {
-        drift_mva: None,
+        drift_mva: status.drift_mva,
         basis: status.basis,
         fallback: status.fallback,
         ties: BTreeMap::new(),

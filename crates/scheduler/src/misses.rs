@@ -3,6 +3,8 @@
 use ledger::{ForecastError, FrozenArea};
 use summary::Miss;
 
+use crate::enrolment::span_mva;
+
 /// What the area last declared for the running period stands for the whole day, since each later period is
 /// scheduled again before anyone follows it.
 pub fn unstated(area: &FrozenArea) -> Miss {
@@ -12,7 +14,7 @@ pub fn unstated(area: &FrozenArea) -> Miss {
     };
     // With no declaration, its exchange is all that is known of its size.
     let guess = (load + solar) * area.fallback[0].hypot(area.fallback[1]);
-    let mva = area.drift_mva.unwrap_or(guess);
+    let mva = area.drift_mva.unwrap_or(guess).min(span_mva(area));
     let of_loads_mva = mva * load / (load + solar);
     Miss {
         p_mw: [mva; 2],

@@ -12,6 +12,7 @@ use summary::{Basis, Element, FallbackReason, Findings, Header, Kind, Part, Sche
 
 use crate::congestion::{binding, congested};
 use crate::drafts::{Listener, Outline};
+use crate::enrolment::{fault, flaw, watching};
 use crate::ordered::within_orders;
 use crate::punctual::Stopgap;
 use crate::sets::Sets;
@@ -22,7 +23,7 @@ use crate::{Earlier, Inputs, desk, listings, misses, unheeded};
 const MOST_GRID_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 
 const UNUSABLE: Basis = Basis::Fallback(FallbackReason::Unusable);
-const SHORTAGES_LISTED: usize = 100;
+pub const SHORTAGES_LISTED: usize = 100;
 
 /// What is left of a solve that found no balanced schedule.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +36,8 @@ pub struct Plan {
     /// Each area whose summary could not be used, with the cause.
     pub unusable: Vec<String>,
     pub desk: desk::Stored,
+    /// For each part, the set that it had, if any.
+    pub sets: Vec<Option<Arc<AreaSet>>>,
 }
 
 impl Plan {
@@ -111,17 +114,14 @@ fn plan_with(
 ) -> anyhow::Result<Plan> {
     let rules = inputs.rules(frozen.cycle.start, earlier);
     let solve = |outlooks: &[Outlook], areas: &[Area], outline: Outline| {
+        let placed = frozen.areas.values().zip(&outline).filter(|it| it.1.1);
+        let placed = Vec::from_iter(placed.map(|it| it.0));
         let telling =
             (listener.cloned()).map(|tell| leads.telling(Arc::new(move |it| tell(&outline, it))));
-        optimise(
-            telling.as_ref().unwrap_or(leads),
-            &inputs.grid,
-            &rules,
-            outlooks,
-            areas,
-            threads,
-            haste,
-        )
+        let leads = telling.as_ref().unwrap_or(leads);
+        watching(placed.into_iter(), (leads, haste), |leads, haste| {
+            optimise(leads, &inputs.grid, &rules, outlooks, areas, threads, haste)
+        })
     };
     let probe: Probe =
         &|outlooks, areas, haste| probe(&inputs.grid, &rules, outlooks, areas, threads, haste);
@@ -155,7 +155,7 @@ fn plan_by(
         if inputs.bus(id).is_none() && area.basis.version().is_some() {
             part.basis = Basis::Fallback(FallbackReason::Unlisted);
         }
-        usable.push(usable_set(part.basis, sets, periods));
+        usable.push(usable_set(area, part.basis, sets, periods));
         parts.push(part);
     }
     let frozen_areas: Vec<_> = frozen.areas.values().collect();
@@ -192,6 +192,8 @@ fn plan_by(
             spare_later_periods(&mut outlooks, &areas, &inputs.grid, probe, haste);
         }
     }
+    // A poor plan, while the day is solved without the areas that may have spoilt it.
+    let mut poor: Option<Plan> = None;
     loop {
         let sets = sets_of(&usable);
         let is_flexible = |index: usize| sets[index].is_some();
@@ -204,6 +206,9 @@ fn plan_by(
         }));
         connected.iter().for_each(|&index| outline[index].1 = true);
         let mut outcome = solve(&outlooks, &areas, outline);
+        if let Some(poor) = poor.take_if(|it| !outcome.mends(&it.outcome)) {
+            return Ok(poor);
+        }
         let setpoints = std::mem::take(&mut outcome.setpoints);
         let found = || connected.iter().copied().zip(&setpoints);
         let flexible = || found().filter(|it| is_flexible(it.0) && supplies.cause(it.0).is_none());
@@ -229,7 +234,8 @@ fn plan_by(
             && !supplies.give_up_missed(&outcome, is_flexible)
             && !(haste() < Haste::Utmost && supplies.restore_kept(&outcome, is_flexible))
         {
-            for (index, setpoints) in connected.into_iter().zip(setpoints) {
+            let mut parts = parts.clone();
+            for (&index, setpoints) in connected.iter().zip(setpoints) {
                 parts[index].setpoints = setpoints;
             }
             let causes = (usable.iter().enumerate())
@@ -240,15 +246,23 @@ fn plan_by(
                 .collect();
             let areas = parts
                 .iter()
-                .zip(whole)
-                .map(|(part, set)| (part, part.basis.version().and(set).map(Arc::as_ref)));
+                .zip(&whole)
+                .map(|(part, set)| (part, part.basis.version().and(*set).map(Arc::as_ref)));
             let day = (inputs, frozen.cycle.start);
-            return Ok(Plan {
+            let plan = Plan {
                 desk: desk::gather(day, &outlooks, &Vec::from_iter(areas), &outcome),
+                sets: whole.iter().map(|it| it.cloned()).collect(),
                 parts,
                 outcome,
                 unusable,
-            });
+            };
+            if poor.is_some() || !plan.outcome.may_be_spoilt() || haste() > Haste::None {
+                return Ok(plan);
+            }
+            for &at in &plan.outcome.doubtful_areas {
+                usable[connected[at]] = Err("the solve stalled on its set");
+            }
+            poor = Some(plan);
         }
     }
 }
@@ -272,14 +286,6 @@ fn drop_summary(part: &mut Part, cause: &str) -> String {
     );
     part.basis = UNUSABLE;
     format!("{} ({cause})", part.area)
-}
-
-/// The registry sees only a slice of each set, so some faults show only in the setpoints.
-fn fault(area: &FrozenArea, setpoints: &[Vec<f64>]) -> Option<&'static str> {
-    if !area.admits(setpoints) {
-        return Some("it reaches past its connection's limits");
-    }
-    AreaSet::is_endless(setpoints).then_some("one of its columns has no end")
 }
 
 /// The schedule as the registry can take it, if it can't as it is. It keeps what the next cycle starts from.
@@ -359,7 +365,12 @@ fn unplaced(inputs: &Inputs, parts: &[Part]) -> Vec<Violation> {
 }
 
 /// `None` for an area that is on fallback.
-fn usable_set(basis: Basis, sets: &Sets, periods: usize) -> Result<Option<&Arc<AreaSet>>, &str> {
+pub fn usable_set<'a>(
+    area: &FrozenArea,
+    basis: Basis,
+    sets: &'a Sets,
+    periods: usize,
+) -> Result<Option<&'a Arc<AreaSet>>, &'a str> {
     let Basis::Summary { digest, .. } = basis else {
         return Ok(None);
     };
@@ -368,7 +379,7 @@ fn usable_set(basis: Basis, sets: &Sets, periods: usize) -> Result<Option<&Arc<A
     if set.periods() != periods {
         return Err("it doesn't cover the cycle's periods");
     }
-    Ok(Some(set))
+    flaw(area, set).map_or(Ok(Some(set)), Err)
 }
 
 /// The areas that have a place on the grid, and their positions among the parts.

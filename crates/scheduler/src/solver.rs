@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use ledger::{Frozen, FrozenArea};
 use optimiser::{Haste, Hurry, Leads};
-use summary::{Basis, Part};
+use summary::Basis;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use crate::clock::SOLVES_IN_TIME;
 use crate::deliveries::Deliveries;
 use crate::earlier::Recall;
+use crate::misses;
 use crate::plan::Plan;
 use crate::punctual::{Allowance, solve_in_time};
 use crate::rehearsal::Rehearsals;
@@ -105,18 +106,21 @@ impl Solver {
     ) -> anyhow::Result<Solved> {
         let (job, gate) = (self.close(frozen.cycle.number), Instant::now());
         if let Some(job) = job.filter(|job| job.is_for(&inputs, frozen)) {
-            // Only the solve shows which summaries are unusable, and so which fallbacks count.
-            let holds = |(part, area): (&Part, &FrozenArea)| {
-                part.basis.version().is_some()
-                    || part.setpoints.iter().all(|it| *it == area.fallback)
+            // Only the solve shows which summaries are unusable, and so which fallbacks and declared misses count.
+            let begun = job.frozen.clone();
+            let holds = |plan: &Plan| {
+                let areas = begun.areas.values().zip(frozen.areas.values());
+                (plan.parts.iter().zip(&plan.sets).zip(areas)).all(|((part, set), (then, now))| {
+                    match part.basis.version().and(set.as_ref()) {
+                        Some(set) => {
+                            set.states_misses() || misses::unstated(then) == misses::unstated(now)
+                        }
+                        None => falls_back_alike(then, now),
+                    }
+                })
             };
             if let Ok(solved) = job.finish(frozen, (gate, time), true).await
-                && solved
-                    .plan
-                    .parts
-                    .iter()
-                    .zip(frozen.areas.values())
-                    .all(holds)
+                && holds(&solved.plan)
             {
                 return Ok(solved);
             }
@@ -257,13 +261,16 @@ pub fn digest(basis: Basis) -> Option<summary::Digest> {
     }
 }
 
+fn falls_back_alike(a: &FrozenArea, b: &FrozenArea) -> bool {
+    (a.fallback, misses::unstated(a)) == (b.fallback, misses::unstated(b))
+}
+
 impl Job {
     fn is_for(&self, inputs: &Arc<Inputs>, frozen: &Frozen) -> bool {
         let span = |it: &Frozen| (it.cycle.number, it.cycle.start, it.cycle.periods);
         let is_same = |(a, b): (&FrozenArea, &FrozenArea)| {
             (a.basis, &a.terms) == (b.basis, &b.terms)
-                && (a.basis.version().is_some()
-                    || (a.fallback, a.drift_mva) == (b.fallback, b.drift_mva))
+                && (a.basis.version().is_some() || falls_back_alike(a, b))
         };
         Arc::ptr_eq(&self.inputs, inputs)
             && span(&self.frozen) == span(frozen)

@@ -9,6 +9,7 @@ use ledger::{Cycle, Frozen, FrozenArea};
 use optimiser::AreaSet;
 use protocol::calls::Plan;
 
+use crate::plan::usable_set;
 use crate::rehearsal::View;
 use crate::sets::Sets;
 use crate::solver::digest;
@@ -75,7 +76,7 @@ impl StandIns {
         self.sets.retain(|id, _| frozen.areas.contains_key(id));
         self.plans.retain(|id, _| frozen.areas.contains_key(id));
         for (id, area) in &frozen.areas {
-            if let Some(Ok(set)) = digest(area.basis).and_then(|it| sets.get(&it))
+            if let Ok(Some(set)) = usable_set(area, area.basis, sets, frozen.cycle.periods as usize)
                 && self.sets.get(id).is_none_or(|it| !Arc::ptr_eq(&it.1, set))
             {
                 (self.sets).insert(id.clone(), (frozen.cycle.start, set.clone()));
@@ -95,10 +96,12 @@ impl StandIns {
     ) -> Vec<Guess> {
         let periods = frozen.cycle.periods as usize;
         let each = frozen.areas.iter().map(|(id, area)| {
-            let own = digest(area.basis).map(|it| sets.get(&it));
+            let own = digest(area.basis).map(|it| sets.contains_key(&it));
             let guess = match own {
-                Some(Some(Ok(set))) if set.periods() == periods => Some(Guess::Real(set.clone())),
-                Some(Some(_)) => None,
+                Some(true) => {
+                    let set = usable_set(area, area.basis, sets, periods).ok().flatten();
+                    set.map(|it| Guess::Real(it.clone()))
+                }
                 None if !to_come.contains(id) => None,
                 _ => self.guess(id, area, &frozen.cycle),
             };

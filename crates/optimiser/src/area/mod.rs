@@ -139,6 +139,35 @@ impl AreaSet {
         (0..self.periods()).map(|period| exchange_in(self.nearest(), period))
     }
 
+    /// The least P and Q of the setpoints that are nearest its plan, and the most.
+    pub fn extremes_on_plan(&self) -> [[f64; 2]; 2] {
+        extremes(self.exchanges_on_plan())
+    }
+
+    /// The same of those from which a solve starts.
+    pub fn extremes_at_start(&self) -> [[f64; 2]; 2] {
+        extremes((0..self.periods()).map(|period| exchange_in(self.centre(), period)))
+    }
+
+    /// Whether its summary says how far forecast error may move it.
+    pub fn states_misses(&self) -> bool {
+        !self.shape.misses.is_empty()
+    }
+
+    /// The largest figure of any period's miss or tolerance.
+    pub fn largest_miss(&self) -> f64 {
+        let misses = self.shape.misses.iter();
+        let figures = misses.flat_map(|it| {
+            it.p_mw
+                .into_iter()
+                .chain(it.q_mvar)
+                .chain([it.of_loads_mva])
+        });
+        figures
+            .chain(self.shape.tolerances_mva.iter().copied())
+            .fold(0.0, f64::max)
+    }
+
     /// Each period's P and Q on plan, whether or not the set holds them.
     pub fn plans(&self) -> &[Complex] {
         &self.shape.plans
@@ -225,6 +254,17 @@ impl AreaSet {
             .map(|(t, &width)| point[t][..width].to_vec())
             .collect()
     }
+}
+
+/// The least P and Q, and the most.
+pub(crate) fn extremes(exchanges: impl Iterator<Item = Complex>) -> [[f64; 2]; 2] {
+    let none = [[f64::INFINITY; 2], [f64::NEG_INFINITY; 2]];
+    exchanges.fold(none, |[least, most], it| {
+        [
+            [least[0].min(it.re), least[1].min(it.im)],
+            [most[0].max(it.re), most[1].max(it.im)],
+        ]
+    })
 }
 
 pub(crate) fn exchange_in(point: &Point, period: usize) -> Complex {

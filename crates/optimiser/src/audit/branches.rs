@@ -287,10 +287,6 @@ impl Strain {
 
     /// `None` if the corner is well within the rating.
     fn at<'a>(self, misses: &Misses, corner: &Corner, trial: &Trial<'a>) -> Option<Doubtful<'a>> {
-        (self.bound() > SECURE * self.rating).then(|| {
-            let mut trial = trial.clone();
-            trial.drawn.extend(misses.drawn(corner));
-            (self, corner.is_known().then_some(trial))
-        })
+        (self.bound() > SECURE * self.rating).then(|| (self, misses.trial_at(corner, trial)))
     }
 }

@@ -8,7 +8,7 @@ use grid::Complex;
 
 use super::{Stated, of_loads};
 use crate::lanes::along;
-use crate::outage::{Linear, Outage, Pair, Point, apply, apply_transposed};
+use crate::outage::{Linear, Outage, Pair, Point, Trial, apply, apply_transposed};
 
 /// `g` is taken to have so many pieces on each side of no miss.
 const PIECES: usize = 6;
@@ -18,7 +18,6 @@ const TURNS: usize = 2;
 /// The misses that an outage leaves, and who takes them up.
 pub struct Misses<'a> {
     point: &'a Point<'a>,
-    outage: &'a Outage,
     stated: Stated,
     /// In order: a whole miss in MW, and what the generators at some buses then give.
     takes: Vec<(f64, Vec<(usize, f64)>)>,
@@ -32,7 +31,7 @@ pub struct Corner {
 }
 
 impl<'a> Misses<'a> {
-    pub fn new(point: &'a Point<'a>, stated: &Stated, outage: &'a Outage) -> Self {
+    pub fn new(point: &'a Point<'a>, stated: &Stated, outage: &Outage) -> Self {
         let stated = stated.on(|bus| !outage.loses(bus));
         let [least, most] = stated.range().map(|mw| mw / PIECES as f64);
         let down = (1..=PIECES).rev().map(|it| it as f64 * least);
@@ -41,7 +40,6 @@ impl<'a> Misses<'a> {
         let takes = totals.into_iter().map(|mw| (mw, point.takes(mw, outage)));
         Self {
             point,
-            outage,
             stated,
             takes: takes.collect(),
         }
@@ -51,12 +49,11 @@ impl<'a> Misses<'a> {
         &self.takes
     }
 
-    /// What each bus draws besides at a corner, with what its generators then give.
-    pub fn drawn(&self, corner: &Corner) -> Vec<(usize, Complex)> {
-        let takes = (self.point).takes(corner.misses.iter().map(|it| it.re).sum(), self.outage);
+    /// The outage's trial at a corner, unless that is only a bound.
+    pub fn trial_at<'t>(&self, corner: &Corner, trial: &Trial<'t>) -> Option<Trial<'t>> {
         let buses = self.stated.sites.iter().map(|it| it.bus);
         let misses = buses.zip(corner.misses.iter().copied());
-        Vec::from_iter(misses.chain(takes.into_iter().map(|it| (it.0, (-it.1).into()))))
+        (!corner.misses.is_empty()).then(|| self.point.with_more(trial, misses))
     }
 
     /// For the fuller end of a branch.
@@ -103,11 +100,6 @@ impl<'a> Misses<'a> {
 }
 
 impl Corner {
-    /// Whether a power flow can try it.
-    pub fn is_known(&self) -> bool {
-        !self.misses.is_empty()
-    }
-
     fn or_fuller(self, other: Self) -> Self {
         match other.flow.norm_sqr() > self.flow.norm_sqr() {
             true => other,

@@ -91,16 +91,8 @@ fn at_corners(point: &Point, stated: &Stated) -> [Option<Vec<f64>>; 4] {
     for share in SHARES {
         let open = Vec::from_iter((0..WAYS.len()).filter(|way| falls[*way].is_none()));
         let trials = Vec::from_iter(open.iter().map(|way| {
-            let mut trial = point.trial_of(&none);
-            let misses = stated.sites.iter();
-            trial
-                .drawn
-                .extend(misses.map(|it| (it.bus, share * it.furthest(WAYS[*way], 1.0))));
-            let takes = point.takes(trial.drawn.iter().map(|it| it.1.re).sum(), &none);
-            trial
-                .drawn
-                .extend(takes.into_iter().map(|it| (it.0, (-it.1).into())));
-            trial
+            let miss = |it: &Site| (it.bus, share * it.furthest(WAYS[*way], 1.0));
+            point.with_more(&point.trial_of(&none), stated.sites.iter().map(miss))
         }));
         limited.solve(&trials, &|| true, |sweep, _, ended| {
             for &(lane, at) in ended.iter().filter(|it| sweep.is_solved[it.0]) {

@@ -13,13 +13,12 @@ use crate::day::{Candidate, Day};
 use crate::direction::hold_to_one_way;
 use crate::incumbent::Incumbent;
 use crate::joint::{Joint, Waypoint};
-use crate::leads::Listener;
 use crate::margin::{Lack, Margins, Voltages, foreseen, margins};
 use crate::roster::Roster;
 use crate::search::{descend, resume};
 use crate::secure::{Memory, Watch, check_all, discount_limits, has_carried_limits, mend};
 use crate::transmission::Conditions;
-use crate::{Ending, GridState, Haste, Hurry, Outcome, Problem, straight};
+use crate::{Ending, GridState, Haste, Hurry, Leads, Outcome, Problem, straight};
 
 /// The steps in which a waypoint takes in sets that have come, and more room.
 const HOVERING_STEPS: [usize; 2] = [2, 5];
@@ -98,7 +97,7 @@ impl Start {
 
     /// A slow day also goes deeper, the smaller the share of its areas that are still to come.
     pub(super) fn caught_up(self, problem: Problem, to_come: f64, haste: Hurry) -> Option<Self> {
-        self.on_day(problem, &self.margins(problem)?, None, |day| {
+        self.on_day(problem, &self.margins(problem)?, &Leads::default(), |day| {
             let roster = self.roster(day);
             let mut joint = Joint::resumed(&roster, &self.waypoint, self.softness);
             if !self.setting.is_slow {
@@ -150,7 +149,7 @@ impl Start {
         let problem @ Problem {
             grid, rules, areas, ..
         } = task.problem;
-        let mut outcome = self.on_day(problem, margins, task.leads.listener.as_deref(), |day| {
+        let mut outcome = self.on_day(problem, margins, task.leads, |day| {
             // The plans have watches of their own, since they would fit the day's guards to themselves.
             let plans = (!straight::suits(day)).then(|| {
                 let outlooks = self.conditions(day.crew, problem, margins);
@@ -203,7 +202,7 @@ impl Start {
         &self,
         problem: Problem,
         margins: &[Margins],
-        listener: Option<&Listener>,
+        leads: &Leads,
         work: impl for<'a> FnOnce(&'a Day<'a>) -> Option<T>,
     ) -> Option<T> {
         let Problem {
@@ -212,7 +211,8 @@ impl Start {
         Crew::with(problem.useful_threads(), |crew| {
             let outlooks = self.conditions(crew, problem, margins);
             let mut day = Day::new(crew, grid, rules, &outlooks, areas, 1.0);
-            day.listener = listener.map(|it| (it, areas));
+            day.listener = leads.listener.as_deref().map(|it| (it, areas));
+            day.sentinel = leads.sentinel.as_deref();
             // A further solve should not have to go back so far.
             day.leaves_start = self.is_early() && self.setting.is_slow && day.has_margins();
             work(&day)

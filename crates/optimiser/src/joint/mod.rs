@@ -190,7 +190,7 @@ impl<'a> Joint<'a> {
 
     /// Steps along the corrector, and returns the gap.
     fn advance(&mut self) -> f64 {
-        let crew = self.roster.day.crew;
+        let Day { crew, sentinel, .. } = *self.roster.day;
         let (periods, prices): (Vec<_>, Vec<_>) = self.periods.advance().into_iter().unzip();
 
         let rises = self.periods.rises();
@@ -199,7 +199,9 @@ impl<'a> Joint<'a> {
         let next = (BARRIER_FALL * self.barrier, damping);
         let teams = self.teams.iter_mut().zip(self.changes.of_each_team());
         let areas = crew.map(teams, |(team, drifts)| {
-            team.advance(&rises, &prices, next, drifts)
+            let reaches = team.advance(&rises, &prices, next, drifts);
+            sentinel.inspect(|it| team.show(it));
+            reaches
         });
         self.of_areas = areas.iter().flatten().map(|it| it.1).sum();
         let (reaches, costs): (Vec<_>, Vec<f64>) =

@@ -3,7 +3,7 @@
 use grid::Complex;
 
 use super::corrector;
-use crate::area::{Bends, Care, GroupIterate, Mark, Response};
+use crate::area::{Bends, Care, GroupIterate, Mark, Response, extremes};
 use crate::barrier::{Aim, Reach};
 use crate::lanes::{C64s, pairs_by_lane};
 use crate::roster::Team;
@@ -147,6 +147,14 @@ impl<'a> TeamIterate<'a> {
             sums[1] += trusting + area.worth_on_plan();
         }
         sums
+    }
+
+    pub fn show(&self, sentinel: impl Fn(usize, [[f64; 2]; 2])) {
+        for (lane, area) in self.team.members.iter().enumerate() {
+            let exchanges =
+                (0..self.areas.prices.len()).map(|it| self.areas.exchange(it).lane(lane));
+            sentinel(area.index, extremes(exchanges));
+        }
     }
 
     pub fn doubtful(&self) -> impl Iterator<Item = usize> {

@@ -17,7 +17,7 @@ pub use give_way::where_harmless;
 pub use plans::{price_plans, true_cost};
 pub use room::{Lack, is_harmed_by_room, with_room};
 pub use shortage::{Needs, Shortages, shortages, worst_by_branch};
-pub use sums::margins;
+pub use sums::{margins, stated};
 pub use voltage::Voltages;
 
 use std::collections::BTreeMap;

@@ -63,19 +63,18 @@ impl Voltages<'_> {
         audit.voltages(crew)
     }
 
-    pub(super) fn judge(&self, mut outcome: Outcome) -> Judged {
+    /// Each bus's worst, from the worst, and what all periods lack together.
+    pub fn shortages(
+        &self,
+        periods: &[GridState],
+        needs: &[Vec<[f64; 2]>],
+    ) -> (Vec<VoltageShortage>, f64) {
         let (grid, areas) = (self.0.grid, self.0.areas);
-        let mut needs = Vec::new();
-        if outcome.ending != Ending::Failed && self.may_be_missed() {
-            needs = Crew::with(self.0.useful_threads(), |crew| {
-                self.needs(crew, &Vec::from_iter(&outcome.periods))
-            });
-        }
         let mut all = Vec::new();
         for (period, needs) in needs.iter().enumerate() {
             let supplies = areas.iter().filter_map(|it| Some((it.bus, it.supply_pu?)));
             let ranges = grid.voltage_ranges(&self.0.outlooks[period], supplies);
-            for (bus, voltage) in grid.numbers.iter().zip(&outcome.periods[period].voltages) {
+            for (bus, voltage) in grid.numbers.iter().zip(&periods[period].voltages) {
                 let Some(bus) = *bus else { continue };
                 for (side, sign) in [-1.0, 1.0].into_iter().enumerate() {
                     let (limit_pu, need) = (ranges[bus][side], needs[bus][side]);
@@ -93,11 +92,22 @@ impl Voltages<'_> {
             }
         }
         let lack = |it: &VoltageShortage| (it.voltage_pu - it.limit_pu).abs();
-        outcome.lack.voltages_pu = all.iter().map(lack).sum();
+        let sum = all.iter().map(lack).sum();
         all.sort_by(|a, b| lack(b).total_cmp(&lack(a)));
         let mut seen = BTreeSet::new();
         all.retain(|it| seen.insert(it.bus));
-        outcome.voltage_shortages = all;
+        (all, sum)
+    }
+
+    pub(super) fn judge(&self, mut outcome: Outcome) -> Judged {
+        let mut needs = Vec::new();
+        if outcome.ending != Ending::Failed && self.may_be_missed() {
+            needs = Crew::with(self.0.useful_threads(), |crew| {
+                self.needs(crew, &Vec::from_iter(&outcome.periods))
+            });
+        }
+        (outcome.voltage_shortages, outcome.lack.voltages_pu) =
+            self.shortages(&outcome.periods, &needs);
         Judged { outcome, needs }
     }
 }

@@ -1,7 +1,8 @@
-//! Power flows that start from a period's dispatch: with everything on its plan, or with one area moved.
+//! Power flows that start from a period's dispatch: with everything on its plan, or with areas moved.
 
 use grid::Complex;
 
+use super::jacobian::Powers;
 use super::sharing::Sharing;
 use super::{Point, Topology, Trial, newton};
 use crate::{Bus, Contingency, GridState, Outlook, Transmission};
@@ -55,12 +56,60 @@ impl WhatIf<'_> {
         let place = self.grid.branches.iter().position(|it| it.row == branch)?;
         let point = self.point(island);
         let loading = |mw: f64| {
-            let mut trial = point.trial(0);
-            trial.drawn.push((bus.0, mw.into()));
+            let trial = point.with_more(&point.trial(0), [(bus.0, mw.into())].into_iter());
             let solution = newton::solve(&point, &trial, |_| Complex::ZERO, 0.0)?;
             Some(loading_mva(&point, place, &solution))
         };
         Some((loading(NUDGE_MW)? - loading(-NUDGE_MW)?) / (2.0 * NUDGE_MW))
+    }
+
+    /// The grid if the areas draw this much more, and the generators take that up as they would a miss.
+    /// It notes no breaches. `None` if no power flow was found.
+    pub(crate) fn with_more(self, more: &[(Bus, Complex)]) -> Option<GridState> {
+        let mut state = GridState {
+            flows: vec![Default::default(); self.grid.case().branches.len()],
+            breaches: Vec::new(),
+            violations: Default::default(),
+            ..self.state.clone()
+        };
+        for island in &self.islands(&Contingency::default()) {
+            let point = self.point(island);
+            let more = more
+                .iter()
+                .map(|it| (it.0.0, it.1))
+                .filter(|it| island.is_live[it.0]);
+            let trial = point.with_more(&point.trial(0), more.clone());
+            let (changes, response) = in_stages(&point, &trial.drawn, 1)
+                .or_else(|| in_stages(&point, &trial.drawn, STAGES))?;
+            let voltages = point.voltages.iter().zip(&changes);
+            let voltages = Vec::from_iter(voltages.map(|(it, change)| it * (1.0 + change)));
+            let powers = Powers::at(self.grid, &point.equations, &voltages);
+            for (voltage, bus) in state.voltages.iter_mut().zip(&self.grid.numbers) {
+                *voltage = bus
+                    .filter(|it| island.is_live[*it])
+                    .map_or(*voltage, |it| voltages[it]);
+            }
+            for (place, branch) in self
+                .grid
+                .branches
+                .iter()
+                .enumerate()
+                .filter(|it| island.is_closed[it.0])
+            {
+                state.flows[branch.row] = powers.ends[place].map(|it| it.power);
+                state.flows[branch.row].rotate_left(branch.is_reversed.into());
+            }
+            let rises = powers.drawn.iter().zip(&point.powers.drawn);
+            let mut mvars = Vec::from_iter(rises.map(|(new, old)| new.im - old.im));
+            more.clone().for_each(|(bus, power)| mvars[bus] += power.im);
+            for (row, unit, mw) in point.given(more.map(|it| it.1.re).sum(), trial.outage) {
+                state.generation[row].re += mw + unit.weights[0] * response;
+                if unit.holds_voltage {
+                    state.generation[row].im += std::mem::take(&mut mvars[unit.bus]);
+                }
+            }
+        }
+        Some(state)
     }
 
     fn islands(self, contingency: &Contingency) -> Vec<Topology> {

@@ -63,14 +63,19 @@ fn fingerprint(grid: &Transmission, rules: &Rules) -> Digest {
     Digest::of(&to_bytes(&("guards 3", branches, contingencies, counts)))
 }
 
-/// Of the whole case, the responses, and what is out or idle in a period.
+/// Of the whole case, the responses, and what is out, idle or starting in a period.
 pub fn equipment(grid: &Transmission, rules: &Rules, outlook: &Outlook) -> Digest {
     let out = [
         &outlook.branches_out,
         &outlook.generators_out,
         &outlook.dc_lines_out,
     ];
-    let is_idle = |row: &usize| Role::of(grid.case(), *row, outlook) == Role::Idle;
+    let is_idle = |row: &usize| {
+        matches!(
+            Role::of(grid.case(), *row, outlook),
+            Role::Idle | Role::Starting
+        )
+    };
     let idle = Vec::from_iter((0..grid.case().generators.len()).filter(is_idle));
     Digest::of(&to_bytes(&(
         grid.digest(),

@@ -10,24 +10,28 @@ pub enum Role {
     Plant,
     /// It draws at one power factor, so its Q isn't free.
     Load,
+    /// It is held to a plan under its least output, so it can give no more and no less.
+    Starting,
     /// Its forecast leaves it no power.
     Idle,
 }
 
 impl Role {
     pub(crate) fn of(case: &Case, row: usize, outlook: &Outlook) -> Self {
-        let unit = &case.generators[row];
+        let (unit, [least, most]) = (&case.generators[row], outlook.output_range(case, row));
         if load_ratio([unit.p_min, unit.p_max], [unit.q_min, unit.q_max]).is_some() {
             Self::Load
-        } else if unit.p_max > 0.0 && outlook.output_range(case, row) == [0.0; 2] {
+        } else if unit.p_max > 0.0 && [least, most] == [0.0; 2] {
             Self::Idle
+        } else if least == most && most < unit.p_min && outlook.bid(row).is_some() {
+            Self::Starting
         } else {
             Self::Plant
         }
     }
 
     pub(crate) fn holds_voltage(self, unit: &Generator) -> bool {
-        self == Self::Plant && unit.q_max > unit.q_min
+        matches!(self, Self::Plant | Self::Starting) && unit.q_max > unit.q_min
     }
 
     /// Its weight in a response, and its weight if no unit has one that is `stated`.
@@ -35,7 +39,7 @@ impl Role {
         match self {
             Self::Plant => [stated, most - least],
             Self::Load => [stated, 0.0],
-            Self::Idle => [0.0; 2],
+            Self::Starting | Self::Idle => [0.0; 2],
         }
     }
 

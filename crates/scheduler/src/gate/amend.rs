@@ -2,24 +2,29 @@
 //!
 //! Summaries can go stale faster than solves end. Their areas then get their fallbacks, and the others keep their
 //! setpoints. No generator covers the difference, so it is listed as each such area's violation.
+//! The flows, the voltages and their alarms are those of the grid once its generators have taken that up.
 
+use grid::Complex;
 use ledger::{Frozen, FrozenArea};
+use optimiser::{Edited, Offer, Problem, each_violation};
 use summary::{
-    Basis, Element, Ending, FallbackReason, Findings, Header, Kind, Part, Schedule, Security,
-    Trouble, Verdict, Violation,
+    Basis, Element, Ending, FallbackReason, Findings, Kind, Part, Schedule, Security, Trouble,
+    Verdict, Violation,
 };
 
-use crate::{Inputs, listings};
+use crate::congestion::congested;
+use crate::plan::{Plan, SHORTAGES_LISTED, flexible, place};
+use crate::{Earlier, Inputs, listings};
 
-/// `schedule` was solved for `then`.
+/// `schedule` was made of `plan`, which was solved for `then`.
 pub fn amended(
     inputs: &Inputs,
-    schedule: &Schedule,
+    (schedule, plan): (&Schedule, &Plan),
     then: &Frozen,
     now: &Frozen,
 ) -> anyhow::Result<Schedule> {
     let (grid, found) = (schedule.grid().zip(schedule.findings())).expect("it was made here");
-    let listed = listings::decode(grid)?;
+    let mut listed = listings::decode(grid)?;
     let mut violations = listed.violations.unwrap_or_default();
     let (mut parts, mut has_moved) = (Vec::new(), false);
     for solved in schedule.parts() {
@@ -47,6 +52,17 @@ pub fn amended(
         }
         parts.extend(part);
     }
+    let (mut found, mut header) = (found.clone(), schedule.header().clone());
+    if has_moved {
+        let (case, edited) = (inputs.grid.case(), edited(inputs, plan, &parts, now)?);
+        violations.retain(|it| !is_of_flows(it));
+        violations.extend(each_violation(&edited.periods).filter(is_of_flows));
+        listed.lists = listings::with_flows(listed.lists, case, &edited.periods);
+        header.congested = congested(case, &edited.periods);
+        (found.shortages, found.voltage_shortages) = (edited.shortages, edited.voltage_shortages);
+        found.shortages.truncate(SHORTAGES_LISTED);
+        found.voltage_shortages.truncate(SHORTAGES_LISTED);
+    }
     let (ending, security) = match has_moved {
         true => (
             Ending::Unproven,
@@ -55,19 +71,16 @@ pub fn amended(
         false => (found.ending, listed.security),
     };
     let findings = Findings {
-        binding: found.binding.clone(),
-        shortages: found.shortages.clone(),
-        voltage_shortages: found.voltage_shortages.clone(),
-        unheeded: found.unheeded.clone(),
+        binding: found.binding,
+        shortages: found.shortages,
+        voltage_shortages: found.voltage_shortages,
+        unheeded: found.unheeded,
         missed_orders: inputs.missed_orders(now.cycle.start, &parts),
         stored_energy_spent: found.stored_energy_spent,
         security: security.studied(),
         ..Findings::new(ending, found.penalty, &violations)
     };
-    let header = Header {
-        costs: schedule.header().costs.with(findings.totals),
-        ..schedule.header().clone()
-    };
+    header.costs = header.costs.with(findings.totals);
     let grid = listings::join(
         &listed.lists,
         &violations,
@@ -75,6 +88,51 @@ pub fn amended(
         &listed.desk.unwrap_or_default(),
     );
     Ok(Schedule::with_grid(header, parts, grid, findings))
+}
+
+fn edited(inputs: &Inputs, plan: &Plan, parts: &[Part], now: &Frozen) -> anyhow::Result<Edited> {
+    let (start, periods) = (now.cycle.start, now.cycle.periods as usize);
+    let (mut more, mut areas) = (vec![Vec::new(); periods], Vec::new());
+    for (solved, set) in plan.parts.iter().zip(&plan.sets) {
+        let id = &solved.area;
+        let part = parts
+            .binary_search_by_key(&id, |it| &it.area)
+            .ok()
+            .map(|at| &parts[at]);
+        let Some(bus) = inputs.bus(id) else { continue };
+        if part.is_none_or(|it| it.setpoints != solved.setpoints) {
+            for (period, more) in more.iter_mut().enumerate() {
+                let power =
+                    |it: &Part| Complex::new(it.setpoints[period][0], it.setpoints[period][1]);
+                more.push((bus, part.map_or(Complex::ZERO, power) - power(solved)));
+            }
+        }
+        let Some(part) = part else { continue };
+        let (area, set) = (&now.areas[id], part.basis.version().and(set.as_deref()));
+        let offer = set.map_or(Offer::Fixed(&part.setpoints), |it| flexible(area, it));
+        areas.extend(place(
+            inputs,
+            (id, area),
+            set.and(area.terms.supply_voltage_pu),
+            offer,
+        ));
+    }
+    let problem = Problem {
+        grid: &inputs.grid,
+        rules: &inputs.rules(start, &Earlier::default()),
+        outlooks: &inputs.outlooks(start, periods)?,
+        areas: &areas,
+        most_threads: rayon::current_num_threads(),
+    };
+    Ok(Edited::new(problem, &plan.outcome.periods, &more))
+}
+
+/// Whether the edit's own power flow decides it.
+fn is_of_flows(it: &Violation) -> bool {
+    matches!(
+        (it.kind, &it.element),
+        (Kind::Overload, _) | (Kind::LowVoltage | Kind::HighVoltage, Element::Bus(_))
+    )
 }
 
 /// The study was of other setpoints, so it says nothing of these.

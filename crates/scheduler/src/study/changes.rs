@@ -7,7 +7,7 @@ use grid::PERIOD_HOURS;
 use optimiser::Outcome;
 use summary::{Findings, Part, Schedule};
 
-use crate::congestion::{all_binding, all_congested, binding_by_room};
+use crate::congestion::{all_binding, all_congested};
 use crate::{Earlier, Inputs};
 
 /// How many generators and areas are named.
@@ -98,9 +98,6 @@ fn limits(sides: [Side; 2]) -> String {
         let others = all_binding(case, &ramps, &outcome.periods).into_iter();
         for (name, count) in branches.chain(others.map(|it| (it.to_string(), it.periods))) {
             periods.entry(name).or_default()[side] = count;
-        }
-        for branch in binding_by_room(case, &outcome.periods) {
-            periods.entry(format!("branch {branch}")).or_default()[side] += 1;
         }
     }
     let mut all = Vec::from_iter(periods);

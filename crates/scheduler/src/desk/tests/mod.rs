@@ -138,18 +138,13 @@ impl Gate {
         }
     }
 
+    fn plan(&self) -> plan::Plan {
+        let (past, haste) = ((&Earlier::default(), &Leads::default()), &|| Haste::None);
+        plan::plan(&self.inputs, &self.frozen, &self.sets, past, 1, haste, None).unwrap()
+    }
+
     fn solve(&self) -> (Schedule, Report) {
-        let past = (&Earlier::default(), &Leads::default());
-        let plan = plan::plan(
-            &self.inputs,
-            &self.frozen,
-            &self.sets,
-            past,
-            1,
-            &|| Haste::None,
-            None,
-        );
-        let schedule = plan::schedule(&self.inputs, &self.frozen, &plan.unwrap());
+        let schedule = plan::schedule(&self.inputs, &self.frozen, &self.plan());
         let report = Report::of(&schedule).unwrap();
         (schedule, report)
     }

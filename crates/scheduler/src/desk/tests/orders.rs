@@ -68,9 +68,10 @@ fn orders_that_meet_within_a_period_raise_the_alarm_for_it() {
 #[test]
 fn an_area_on_fallback_keeps_that_under_the_alarm_even_in_an_amended_schedule() {
     let mut gate = gate("a,,,11,", &[area("a", 2)]);
-    let (solved, then) = (gate.solve().0, gate.frozen.clone());
+    let (solved, plan, then) = (gate.solve().0, gate.plan(), gate.frozen.clone());
     gate.frozen.areas.get_mut("a").unwrap().basis = Basis::Fallback(FallbackReason::Withdrawn);
-    let amended = crate::gate::amend::amended(&gate.inputs, &solved, &then, &gate.frozen).unwrap();
+    let amended =
+        crate::gate::amend::amended(&gate.inputs, (&solved, &plan), &then, &gate.frozen).unwrap();
     for schedule in [gate.solve().0, amended] {
         let it = Report::of(&schedule).unwrap().areas[0].periods[0];
         assert_eq!(
