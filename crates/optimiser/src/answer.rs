@@ -10,7 +10,7 @@ use crate::incumbent::SAVINGS_LEFT;
 use crate::margin::{Lack, Margins, Shortages, shortages, true_cost, worst_by_branch};
 use crate::network::Model;
 use crate::search::Found;
-use crate::secure::{report, worth_of_higher_limits};
+use crate::secure::{Losses, report, worth_of_higher_limits};
 use crate::{Area, Ending, Hurry, Outcome, Violations};
 
 pub struct Answer {
@@ -151,6 +151,7 @@ impl Answer {
             true => worth_of_higher_limits(day, &best, &found.bound.transfer_prices, haste),
             false => 0.0,
         };
+        let losses = Losses::of(day, &best);
         let guards = best.for_guards();
         let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
         // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.
@@ -207,6 +208,7 @@ impl Answer {
             bound_voltages: found.bound.voltages,
             violations,
             security,
+            losses,
             shortages: worst_by_branch(shortages.clone()),
             every_shortage: shortages,
             lack: Lack {

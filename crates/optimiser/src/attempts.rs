@@ -7,12 +7,14 @@
 //! | For concessions, and with guards at another weight | that left a contingency unsecured | `Some` |
 //! | With [fresh limits](crate::secure::with_fresh_limits) | a limit from the last cycle binds | `Some` |
 //! | With [no margins, and with fewer](crate::margin::where_harmless) | a limit or a contingency is lost | `Overdue`, and `Some` |
+//! | From nothing, with no [inherited](crate::inherited) choice for the first period | that period is the worse for one | `Some` |
 //! | With [more room](crate::margin::with_room) | the schedule lacks some that wasn't foreseen | `Utmost` |
 //! | Of the [plans](crate::margin::price_plans), with no margins | they broke a limit | `Some` |
 //!
 //! A rehearsal makes all but the first, so that the gate's solve needs only that.
 
 use crate::head_start::Start;
+use crate::inherited::{admit_later_debts, without_debts};
 use crate::least::{Effort, is_more_secure, optimise_as_taught};
 use crate::margin::{
     Lack, Margins, foreseen, is_harmed_by_room, price_plans, where_harmless, with_room,
@@ -30,7 +32,7 @@ pub struct Attempts<'a> {
 
 impl Attempts<'_> {
     pub fn solve(self, start: Option<Start>, haste: Hurry) -> Outcome {
-        let (first, known) = match start.and_then(|it| it.finish(self, haste)) {
+        let (mut first, mut known) = match start.and_then(|it| it.finish(self, haste)) {
             Some((warm, Some(known))) => (warm, known),
             Some((warm, None)) if haste() > Haste::None => (warm, Lack::default()),
             // It fell short only in security, so it stands for the first solve from nothing.
@@ -45,6 +47,10 @@ impl Attempts<'_> {
             }
             None => (self.first(haste), Lack::default()),
         };
+        let afresh = |problem: Problem, haste: Hurry| Attempts { problem, ..self }.first(haste);
+        if let Some(own) = without_debts(self.problem, &mut first, haste, afresh) {
+            (first, known) = (own, Lack::default());
+        }
         if let Some(rehearsal) = self.rehearsal.filter(|_| haste() < Haste::Cancelled) {
             rehearsal.leave_outcome(&first, Lack::default());
         }
@@ -66,6 +72,7 @@ impl Attempts<'_> {
                 head_start.leave_outcome(&outcome, outcome.lack);
             }
             outcome.start = None;
+            admit_later_debts(self.problem, &mut outcome);
             price_plans(&mut outcome, self.problem, haste);
         }
         outcome.margins.clear();

@@ -167,7 +167,7 @@ pub fn optimise_as_taught(
             let (mut on_plan, mut saved) = (None, Vec::new());
             let straight = straight::solve(&day, unordered.as_deref(), haste);
             if straight.is_none() && straight::suits(&day) && haste() == Haste::Cancelled {
-                return (Outcome::cancelled(areas), Losses::default(), false);
+                return (Outcome::cancelled(areas), false);
             }
             let (first, prices) = straight.unwrap_or_else(|| {
                 let (plans, warm) = day.on_plan(haste);
@@ -197,14 +197,13 @@ pub fn optimise_as_taught(
 
             answer.learn_for_start(&day);
             let has_conceded = concede(&day, answer.schedule());
-            let losses = Losses::of(answer.schedule());
             answer.unweight_guards(weight);
             let outcome = answer.into_outcome(&day, areas, has_carried_limits, haste);
-            (outcome, losses, has_conceded)
+            (outcome, has_conceded)
         };
         let once = |outlooks: &[Conditions]| weighted(outlooks, 1.0, haste);
         let solve = |outlooks: &[Conditions]| {
-            let (mut best, mut losses, mut has_conceded) = once(outlooks);
+            let (mut best, mut has_conceded) = once(outlooks);
             if effort == Effort::Trial {
                 return best;
             }
@@ -216,11 +215,11 @@ pub fn optimise_as_taught(
                 if !has_conceded || haste() > Haste::None {
                     break;
                 }
-                let (next, lost, more) = once(outlooks);
+                let (next, more) = once(outlooks);
                 let [before, after] = [&best, &next].map(|it| it.security.unsecured().count());
                 has_conceded = more && (after < before || !grid.is_large());
                 if is_more_secure(&next, &best) {
-                    (best, losses) = (next, lost);
+                    best = next;
                 } else {
                     forget_concessions(grid, rules, &mut best.security.carried);
                 }
@@ -228,11 +227,11 @@ pub fn optimise_as_taught(
             for abandon in [Losses::abandon, Losses::abandon_short] {
                 if !grid.is_large()
                     && haste() == Haste::None
-                    && abandon(&losses, (grid, rules), outlooks, &best.periods)
+                    && abandon(&best.losses, (grid, rules), outlooks, &best.periods)
                 {
-                    let (next, lost, _) = once(outlooks);
+                    let (next, _) = once(outlooks);
                     if is_more_secure(&next, &best) {
-                        (best, losses) = (next, lost);
+                        best = next;
                     }
                 }
             }

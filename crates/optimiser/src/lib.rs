@@ -22,6 +22,7 @@ mod distant;
 mod edited;
 mod head_start;
 mod incumbent;
+mod inherited;
 mod joint;
 mod lanes;
 mod leads;

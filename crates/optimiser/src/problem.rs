@@ -9,6 +9,7 @@ use summary::{Costs, Miss, Security, Shortage, Violation, VoltageShortage};
 
 use crate::head_start::Start;
 use crate::margin::{Lack, Margins, Needs};
+use crate::secure::Losses;
 use crate::{AreaSet, Bus, GridState, Outlook, Transmission, Violations, grouped};
 
 /// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
@@ -201,6 +202,7 @@ pub struct Outcome {
     pub bound_voltages: Vec<Vec<Complex>>,
     pub violations: Violations,
     pub security: Security,
+    pub(crate) losses: Losses,
     /// Each branch that lacks room for the areas' misses, from the worst.
     pub shortages: Vec<Shortage>,
     /// Those of every period and contingency.

@@ -213,13 +213,11 @@ impl AreaSet {
     }
 
     /// The point, on a grid if that keeps it inside, since its schedule then packs into fewer bytes.
-    /// Should arithmetic have pushed it out of the set, the area goes back to its plan.
-    pub(crate) fn publishable(&self, point: Point) -> Point {
+    /// `None` if arithmetic has pushed it out of the set.
+    pub(crate) fn publishable(&self, point: Point) -> Option<Point> {
         let mut rounded = GRID_STEPS.iter().map(|&step| on_grid(&point, step));
         let is_inside = |point: &Point| self.shape.contains(point);
-        (rounded.find(is_inside))
-            .or_else(|| is_inside(&point).then_some(point))
-            .unwrap_or_else(|| self.nearest().clone())
+        (rounded.find(is_inside)).or_else(|| is_inside(&point).then_some(point))
     }
 
     pub(crate) fn stored_mwh(&self, point: &Point) -> f64 {

@@ -67,15 +67,8 @@ impl Joint<'_> {
     pub fn settle(&mut self, has_time: &dyn Fn() -> bool, haste: Hurry) -> Option<Candidate> {
         self.seek_balance();
         let (roster, day, rises) = (self.roster, self.roster.day, self.periods.rises());
-        let teams = day.crew.map(&self.teams, |team| {
-            let changes = team.areas.system.answer(&team.team.series(&rises));
-            let members = team.team.members.iter().enumerate();
-            let points = members.map(|(lane, area)| {
-                let point = area.set.nudged(team.areas.point(lane), &changes.lane(lane));
-                let point = area.set.publishable(point);
-                (area.cost(&point), point)
-            });
-            points.collect::<Vec<_>>()
+        let teams = day.crew.map(&mut self.teams, |team| {
+            team.settled(&team.team.series(&rises))
         });
         let (costs, points): (Vec<f64>, Vec<_>) = teams.into_iter().flatten().unzip();
         let exchanges = day.crew.map(0..day.outlooks.len(), |period| {
@@ -94,7 +87,7 @@ impl Joint<'_> {
         Some(found)
     }
 
-    /// The places among all areas of those whose own part of the bound was ever loose.
+    /// The places among all areas of those whose own part of the bound was ever loose, or whose steps left their sets.
     pub fn doubtful_areas(&self) -> Vec<usize> {
         self.teams.iter().flat_map(|team| team.doubtful()).collect()
     }

@@ -3,7 +3,7 @@
 use grid::Complex;
 
 use super::corrector;
-use crate::area::{Bends, Care, GroupIterate, Mark, Response, extremes};
+use crate::area::{Bends, Care, GroupIterate, Mark, Point, Response, extremes};
 use crate::barrier::{Aim, Reach};
 use crate::lanes::{C64s, pairs_by_lane};
 use crate::roster::Team;
@@ -30,6 +30,8 @@ pub struct TeamIterate<'a> {
     pub predicted: Vec<Reach>,
     /// For each area, how many proofs have failed to make its bound tight.
     loose_bounds: Vec<usize>,
+    /// And whether its steps have ever taken it out of its set.
+    has_strayed: Vec<bool>,
 }
 
 /// The barrier to aim at, and the damping.
@@ -101,6 +103,7 @@ impl<'a> TeamIterate<'a> {
             response,
             predicted,
             loose_bounds: vec![0; team.members.len()],
+            has_strayed: vec![false; team.members.len()],
         }
     }
 
@@ -157,9 +160,25 @@ impl<'a> TeamIterate<'a> {
         }
     }
 
+    /// Each area's cost and point, once it has answered these rises in price. One that has left its set goes back to its plan.
+    pub fn settled(&mut self, rises: &[C64s]) -> Vec<(f64, Point)> {
+        let changes = self.areas.system.answer(rises);
+        let each = self.team.members.iter().enumerate().map(|(lane, area)| {
+            let point = area.set.nudged(self.areas.point(lane), &changes.lane(lane));
+            let point = area.set.publishable(point);
+            self.has_strayed[lane] |= point.is_none();
+            let point = point.unwrap_or_else(|| area.set.nearest().clone());
+            (area.cost(&point), point)
+        });
+        each.collect()
+    }
+
     pub fn doubtful(&self) -> impl Iterator<Item = usize> {
-        let members = self.team.members.iter().zip(&self.loose_bounds);
-        members.filter(|it| *it.1 > 0).map(|it| it.0.index)
+        let members = self.team.members.iter().enumerate();
+        let is_doubtful = |lane: usize| self.loose_bounds[lane] > 0 || self.has_strayed[lane];
+        members
+            .filter(move |it| is_doubtful(it.0))
+            .map(|it| it.1.index)
     }
 
     /// A short step leaves an area off centre, and its next steps short too. This mends that while

@@ -110,7 +110,7 @@ pub fn where_harmless(
 impl Margins {
     /// Those that this dispatch enters, or keeps at more than any generator's price, before or after a trip.
     /// Returns whether there were any.
-    fn give_up_strained(
+    pub fn give_up_strained(
         &mut self,
         grid: &Transmission,
         state: &GridState,

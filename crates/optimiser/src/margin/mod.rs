@@ -184,6 +184,10 @@ impl Margins {
         self.needed.get(place).copied().unwrap_or_default()
     }
 
+    pub fn has_given_way(&self) -> bool {
+        self.kept != self.needed
+    }
+
     /// Whether this branch's room hasn't given way.
     pub fn is_kept(&self, place: usize) -> bool {
         self.kept.get(place) == Some(&self.needed(place))

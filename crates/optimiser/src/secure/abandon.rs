@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::concede::RAMP_REACH;
 use super::{Checked, Guard};
-use crate::day::Candidate;
+use crate::day::{Candidate, Day};
 use crate::transmission::Conditions;
 use crate::transmission::SECURE;
 use crate::{GridState, Rules, Transmission};
@@ -27,16 +27,18 @@ fn unsecured(checked: &Checked) -> impl Iterator<Item = usize> {
         .chain(checked.unsolved.iter().copied())
 }
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Losses {
     /// By period, the contingencies that a checked schedule leaves unsecured.
     all: Vec<BTreeSet<usize>>,
     /// Those of them that lack reserve.
     short: Vec<BTreeSet<usize>>,
+    /// Whether any of them has a conceded guard.
+    conceded: Vec<bool>,
 }
 
 impl Losses {
-    pub fn of(schedule: &Candidate) -> Self {
+    pub fn of(day: &Day, schedule: &Candidate) -> Self {
         let each = schedule.periods.iter().map(|it| {
             let islands = it.checked.as_deref().unwrap_or_default().iter();
             let short = islands
@@ -45,8 +47,25 @@ impl Losses {
                 .map(|it| it.contingency);
             (islands.flat_map(unsecured).collect(), short.collect())
         });
-        let (all, short) = each.unzip();
-        Self { all, short }
+        let (all, short): (Vec<BTreeSet<_>>, _) = each.unzip();
+        let conceded = day.outlooks.iter().zip(&all).map(|(outlook, lost)| {
+            let mut conceded = outlook.watch.iter().flat_map(|it| it.conceded());
+            conceded.any(|it| lost.contains(&it))
+        });
+        let conceded = conceded.collect();
+        Self {
+            all,
+            short,
+            conceded,
+        }
+    }
+
+    pub fn in_first_period(&self) -> impl Iterator<Item = usize> {
+        self.all.first().into_iter().flatten().copied()
+    }
+
+    pub fn is_conceded(&self, period: usize) -> bool {
+        self.conceded.get(period) == Some(&true)
     }
 
     /// No flow's guard secures one that lacks reserve, so those give way to the others. Returns whether there are both.

@@ -136,6 +136,25 @@ pub fn unsecured_before(grid: &Transmission, rules: &Rules) -> BTreeSet<String> 
     legacy.unwrap_or_default().hindsight.unsecured
 }
 
+/// What the rules carry, with no concession for the first period, and as if these contingencies had been secured.
+pub fn reopened(
+    grid: &Transmission,
+    rules: &Rules,
+    contingencies: impl Iterator<Item = usize>,
+) -> Option<(Vec<u8>, usize)> {
+    let (bytes, later) = rules.carried.as_ref()?;
+    let mut legacy = decode(grid, rules, bytes);
+    let first = (*later).min(legacy.periods.len().saturating_sub(1));
+    let islands = legacy.periods.get_mut(first).into_iter().flatten();
+    islands
+        .flat_map(|it| &mut it.fits)
+        .for_each(|it| it.weight = None);
+    for contingency in contingencies {
+        (legacy.hindsight.unsecured).remove(&rules.contingencies[contingency].name);
+    }
+    Some((encode(grid, rules, &legacy), *later))
+}
+
 /// For when they turned out to be no help.
 pub fn forget_concessions(grid: &Transmission, rules: &Rules, bytes: &mut Vec<u8>) {
     let mut legacy = decode(grid, rules, bytes);

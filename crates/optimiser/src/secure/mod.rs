@@ -25,7 +25,7 @@ mod watch;
 
 pub use abandon::Losses;
 pub use afresh::{discount_limits, has_carried_limits, with_fresh_limits, worth_of_higher_limits};
-pub use carry::{forget_concessions, unsecured_before};
+pub use carry::{forget_concessions, reopened, unsecured_before};
 pub use check::{AIMED, Checked};
 pub use concede::concede;
 pub use guard::{Guard, Key, Source, Subject};

@@ -155,6 +155,13 @@ impl Watch {
             .collect()
     }
 
+    /// The same for those that have conceded ones.
+    pub fn conceded(&self) -> Vec<usize> {
+        let learnt = self.learnt();
+        let guards = learnt.iter().flat_map(|it| it.fitted.values());
+        Vec::from_iter(guards.filter(|it| it.is_conceded()).map(|it| it.key.0))
+    }
+
     /// For each guard of a flow: its contingency and its branch's place, and the loading that it expects of the worst miss.
     pub fn with_misses(
         &self,

@@ -1,9 +1,13 @@
 //! One bad summary among good ones. It may lose its own savings, but not the others' or their time.
 
 use flexgate_optimiser::{AreaSet, Ending, Unusable};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use summary::{Facets, Link, Summary};
 
-use crate::fleet::{Fleet, rectangle, summary};
+use crate::by_hand::pair;
+use crate::fleet::{Fleet, Member, rectangle, summary};
 
 const PERIODS: usize = 96;
 const SPOILER: usize = 1;
@@ -129,4 +133,80 @@ fn no_summary_slows_the_solve_or_spoils_it_for_the_others() {
         };
         assert!((0..10).all(|area| moved(area) < 5.0), "{name}: {outcome}");
     }
+}
+
+/// A lawful box with five more columns, whose ranges and links are of wildly different sizes.
+fn odd_summary(seed: u64) -> Summary {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let wild = |rng: &mut ChaCha8Rng, powers: std::ops::Range<f64>| {
+        10_f64.powf(rng.random_range(powers)) * [-1.0, 1.0][rng.random_range(0..2)]
+    };
+    let mut ranges = vec![[2.0, 14.0], [-3.0, 3.0]];
+    ranges.extend([(); 5].map(|()| {
+        let least = wild(rng, -2.0..4.0);
+        [least, least + wild(rng, -6.0..4.0).abs()]
+    }));
+    let side = |(column, sign): (usize, f64)| {
+        let mut row = [0.0; 8];
+        (row[column], row[7]) = (sign, sign * ranges[column][usize::from(sign > 0.0)]);
+        row
+    };
+    let rows = Vec::from_iter((0..7).flat_map(|it| [(it, -1.0), (it, 1.0)]).map(side));
+    let mut odd = summary(PERIODS, [10.0, 0.0], &rows, Vec::new());
+    for _ in 0..4 {
+        let terms = [(); 3].map(|()| {
+            (
+                rng.random_range(0..2),
+                rng.random_range(0..7),
+                wild(rng, -11.0..4.0),
+            )
+        });
+        let middle = terms
+            .iter()
+            .map(|it| it.2 * ranges[it.1][0].midpoint(ranges[it.1][1]));
+        let max = middle.sum::<f64>() + wild(rng, -8.0..0.0).abs();
+        odd.links.extend((1..PERIODS).map(|period| Link {
+            terms: terms.map(|it| (period - it.0, it.1, it.2)).into(),
+            max,
+        }));
+    }
+    for period in &mut odd.periods {
+        period.columns[5..].fill("stored_mwh".into());
+    }
+    odd
+}
+
+/// Eight ordinary areas can relieve their line three times over.
+#[test]
+fn an_odd_set_leaves_the_others_lawful_or_is_named() {
+    let is_named = |seed: &u64| {
+        let odd = odd_summary(*seed);
+        if AreaSet::prepare(std::slice::from_ref(&odd))[0].is_err() {
+            return false;
+        }
+        let mut fleet = pair(100.0, &[0.4; PERIODS]);
+        let plain = summary(
+            PERIODS,
+            [10.0, 0.0],
+            &rectangle([2.0, 14.0], [-3.0, 3.0]),
+            Vec::new(),
+        );
+        let member = |(summary, price)| Member {
+            bus: 1,
+            summary,
+            price,
+            q_price: None,
+            supply_pu: None,
+        };
+        let members = std::iter::repeat_n((plain, 30.0), 8).chain([(odd, 0.0)]);
+        fleet.members = members.map(member).collect();
+        let outcome = fleet.solve();
+        let is_named = outcome.may_be_spoilt() && outcome.doubtful_areas == [8];
+        assert!(
+            outcome.violations.is_none() || is_named,
+            "{seed}: {outcome}"
+        );
+        is_named
+    };
+    assert!((0..300).into_par_iter().filter(is_named).count() > 0);
 }
