@@ -7,5 +7,6 @@ State: fixed. Rank 1.
 - **Cause:** Only branches kept room for the areas' misses.
 - **Fix:** Each schedule's voltages are checked against the misses, and the day is solved again with room if a bus lacks it. Room that isn't kept raises the alarm "lacks room".
 - **Cost:** That entry has the figures.
-- **Left:** A generator is taken to hold its bus's voltage even at a limit of Q. An area that has a tolerance and states no errors gets no room in voltages.
+- **Second fix:** That check took a generator to hold its bus even at a limit of Q, gave no room for a tolerance with no stated error, and let the effects within each of 32 groups of buses cancel. [The audit](../audit-of-room.md) replaces it. It has each bus's own shares, counts tolerances, and runs AC power flows with limits on Q.
 - **Test:** `crates/optimiser/tests/day/voltages.rs`, against a power flow of its own. Its solve in haste gives the schedule of before, and shows the voltage past its limit.
+  `a_generator_at_its_limit_of_q_holds_no_voltage` and `a_tolerance_alone_gets_room` there show the second fix.

@@ -117,9 +117,52 @@ pub fn all_congested(case: &Case, periods: &[GridState]) -> Vec<Congestion> {
 
 #[cfg(test)]
 mod tests {
-    use optimiser::{Haste, Outlook, Transmission, optimise};
+    use optimiser::{
+        Area, Contingency, Haste, Leads, Offer, Outlook, Rules, Transmission, optimise,
+        optimise_from,
+    };
+    use summary::Miss;
 
     use super::*;
+
+    #[test]
+    fn a_line_that_binds_through_its_room_or_after_a_trip_is_congested() {
+        let case = "mpc.baseMVA = 100;
+            mpc.bus = [1 3 0 0 0 0 1 1 0 220 1 1.1 0.9; 2 2 300 0 0 0 1 1 0 220 1 1.1 0.9];
+            mpc.gen = [1 0 0 99 -99 1 100 1 900 0; 2 0 0 99 -99 1 100 1 300 0];
+            mpc.branch = [1 2 0 0.01 0 100 0 0 0 0 1; 1 2 0 0.01 0 900 0 0 0 0 1];
+            mpc.gencost = [2 0 0 2 20 0; 2 0 0 2 60 0];";
+        let grid =
+            Transmission::new("case", Case::parse("case", case.as_bytes()).unwrap()).unwrap();
+        let trip = Contingency {
+            branches: vec![1],
+            ..Contingency::default()
+        };
+        for (mw, contingencies) in [(20.0, vec![]), (0.0, vec![trip])] {
+            let area = Area {
+                bus: grid.bus(2).unwrap(),
+                supply_pu: None,
+                offer: Offer::Fixed(&[vec![0.0; 2], vec![0.0; 2]]),
+                miss: Miss {
+                    p_mw: [mw; 2],
+                    ..Miss::default()
+                },
+            };
+            let rules = Rules {
+                contingencies,
+                ..Rules::default()
+            };
+            let (leads, outlooks) = (Leads::default(), [1.0, 0.1].map(Outlook::intact));
+            let outcome = optimise_from(&leads, &grid, &rules, &outlooks, &[area], 1, &|| {
+                Haste::None
+            });
+            let [line] = &congested(grid.case(), &outcome.periods)[..] else {
+                panic!("one line should be listed: {outcome}");
+            };
+            assert_eq!((line.branch, line.periods), (1, 1));
+            assert!(line.peak_mva < 95.0, "{line:?}");
+        }
+    }
 
     #[test]
     fn a_larger_imbalance_hides_no_excess_over_an_angle_limit() {

@@ -251,7 +251,8 @@ impl Factor {
         for bus in (0..=self.root).rev() {
             let known = pattern.column(bus);
             let known = known.map(|at| apply_transposed(&self.lower[at], x[rows[at] as usize]));
-            x[bus] = x[bus] - known.sum::<Complex>();
+            let known = known.sum::<Complex>();
+            x[bus] -= known;
         }
     }
 }

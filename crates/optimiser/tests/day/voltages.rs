@@ -68,6 +68,33 @@ fn a_miss_leaves_a_bus_within_its_limit_and_an_area_within_its_supply() {
     }
 }
 
+/// A condenser holds the far bus, but has given all its Q already.
+#[test]
+fn a_generator_at_its_limit_of_q_holds_no_voltage() {
+    let mut fleet = down_a_long_line(0.0, MORE_LOAD);
+    let mut condenser = plant(1, 0.0, 0.0);
+    (condenser.q_min, condenser.q_max) = (-10.0, 0.0);
+    fleet.case.generators.push(condenser);
+    let outcome = fleet.solve();
+    let after = voltage_after(&outcome, Complex::new(6.0, 3.0));
+    assert!((0.95..0.96).contains(&after), "{after}");
+    assert_eq!(outcome.voltage_shortages, []);
+}
+
+#[test]
+fn a_tolerance_alone_gets_room() {
+    let mut fleet = down_a_long_line(0.0, Miss::default());
+    fleet.members[0].summary.periods[0].tolerance_mva = Some(4.0);
+    let outcome = fleet.solve();
+    for degrees in (0..360).step_by(15) {
+        let after = voltage_after(
+            &outcome,
+            Complex::from_polar(4.0, f64::from(degrees).to_radians()),
+        );
+        assert!(after >= 0.95, "{degrees}: {after}");
+    }
+}
+
 #[test]
 fn a_slow_day_keeps_the_room_in_its_first_solve() {
     let (sender, told) = std::sync::mpsc::channel();

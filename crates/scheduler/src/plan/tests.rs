@@ -1,3 +1,5 @@
+mod enrolment;
+
 use ledger::{Cycle, Terms};
 use summary::{Digest, Quality};
 

@@ -1,0 +1,11 @@
+# edited-schedule-misreports-flows
+
+State: fixed. Rank 2.
+
+- **Found by:** a model tester, with a script on the released program.
+- **How it showed:** 114 MW were drawn over a line of 100 MVA. `flows.csv` had 94.8, and no overload was listed.
+- **Cause:** An edited schedule kept the flows and the findings of the solve before it.
+- **Fix:** Each period gets a power flow in which the generators take up the difference. The flows, voltages, violations and congested lines come from that, and the alarms about room from [the audit](../audit-of-room.md).
+- **Cost:** A power flow and an audit of the intact grid for each period of an edit.
+- **Left:** Its contingencies still count as unchecked, and say so. The desk's files are those of the solve.
+- **Test:** `tests/bugs/schedules/edited-schedule-misreports-flows.py`.
