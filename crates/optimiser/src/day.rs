@@ -12,7 +12,7 @@ use crate::network::{CLEAR_SHARE, Dispatch, Model, SLIGHT_SHARE, Site, weighed};
 use crate::ramp::{Slopes, Warm, join, join_afresh};
 use crate::secure::{dispatch_securely, dispatch_somehow, scout_plans};
 
-use crate::transmission::Conditions;
+use crate::conditions::Conditions;
 use crate::{Area, Bus, Haste, HeadStart, Hurry, Offer, Rules, Transmission, Violations};
 
 /// The day's worst violation may be this multiple of what it was, since each solve rounds it anew.
@@ -268,7 +268,7 @@ impl<'a> Day<'a> {
         }
         // No dispatch serves what is held on a dead bus, and its penalty would hide smaller ones.
         crew.map(outlooks.iter().zip(&mut fixed), |(outlook, sums)| {
-            let islands = grid.islands(outlook);
+            let islands = grid.islands(outlook, &outlook.dc_ways_closed);
             let dead = sums
                 .iter_mut()
                 .zip(&sites)

@@ -3,7 +3,8 @@
 //! A line that loses a share is two transfers, one each way. Where power is worth nothing or less,
 //! a solve may use both to waste it, which no real line can do.
 
-use crate::transmission::{Conditions, Way};
+use crate::conditions::Conditions;
+use crate::transmission::Way;
 use crate::{GridState, Transmission};
 
 /// Less waste than this, in MW, is rounding.

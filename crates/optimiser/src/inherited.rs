@@ -3,10 +3,10 @@
 //! A rehearsal and the last cycle both hand on what they gave up, which spares the solves that found it. But they had
 //! other sets. So if the first period is the worse for such a choice, the day is solved again with that choice open.
 
+use crate::conditions::Conditions;
 use crate::least::{is_as_lawful, is_more_secure};
 use crate::margin::Margins;
 use crate::secure::{reopened, unsecured_before};
-use crate::transmission::Conditions;
 use crate::{Ending, Haste, Hurry, Outcome, Problem, Rules};
 
 /// `solve` solves from nothing. Returns its schedule, if that should take this one's place.

@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 use grid::matpower::Case;
 
 use crate::HeadStart;
+use crate::conditions::Conditions;
 use crate::network::Saved;
-use crate::transmission::Conditions;
 
 /// The best end of each period that was searched.
 pub(crate) type Ends = Vec<(Conditions<'static>, Saved)>;

@@ -24,7 +24,7 @@ use crate::secure::{
 use crate::starts::Starts;
 use crate::{straight, unordered};
 
-use crate::transmission::Conditions;
+use crate::conditions::Conditions;
 use crate::{
     Area, Ending, GridState, Haste, HeadStart, Hurry, Leads, Outcome, Outlook, Problem, Rules,
     Transmission,

@@ -14,6 +14,7 @@ mod area;
 mod attempts;
 mod audit;
 mod barrier;
+mod conditions;
 mod crew;
 mod day;
 mod dense;
@@ -35,10 +36,12 @@ mod problem;
 mod ramp;
 mod roster;
 mod rough;
+mod rules;
 mod search;
 mod secure;
 mod sparse;
 mod starts;
+mod state;
 mod straight;
 
 mod transmission;
@@ -49,13 +52,11 @@ pub use edited::Edited;
 pub use head_start::HeadStart;
 pub use leads::Leads;
 pub use least::{optimise, optimise_from, probe};
-pub use network::{Bottleneck, Breach, GridState};
 pub use outage::WhatIf;
-pub use problem::{
-    Area, Contingency, Ending, Haste, Hurry, Offer, Outcome, Prices, Problem, Ramp, Rules,
-    each_violation,
-};
+pub use problem::{Area, Ending, Haste, Hurry, Offer, Outcome, Prices, Problem, each_violation};
 pub use rough::schedule_roughly;
+pub use rules::{Contingency, Ramp, Rules};
 pub use secure::{Harm, ReactiveBreach, optimise_unguarded, reactive_study};
+pub use state::{Bottleneck, Breach, GridState};
 pub use summary::Violations;
 pub use transmission::{Bid, Bus, Outlook, Role, Transmission};

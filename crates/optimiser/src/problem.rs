@@ -10,45 +10,10 @@ use summary::{Costs, Miss, Security, Shortage, Violation, VoltageShortage};
 use crate::head_start::Start;
 use crate::margin::{Lack, Margins, Needs};
 use crate::secure::Losses;
-use crate::{AreaSet, Bus, GridState, Outlook, Transmission, Violations, grouped};
+use crate::{AreaSet, Bus, GridState, Outlook, Rules, Transmission, Violations, grouped};
 
 /// A thread with fewer buses to work on than this, and no team of areas, would mostly wait.
 const BUSES_A_THREAD: usize = 20;
-
-/// What a schedule must keep to, besides each period's own limits. Rows count from 0.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Rules {
-    /// At most one for each generator.
-    pub ramps: Vec<Ramp>,
-    /// By generator's row, its weight in sharing the imbalance after a contingency. It may stop short.
-    pub responses: Vec<f64>,
-    pub contingencies: Vec<Contingency>,
-    /// What the last schedule's security study left for the next, and how many periods later this one starts.
-    pub carried: Option<(Vec<u8>, usize)>,
-    /// Lets more than nine areas' load errors partly cancel on a branch, which needs less room and so makes the day cheaper.
-    /// It is off, since in a cold snap they all err the same way. Turn it on only where the ratings allow for that.
-    /// `journal/audit-of-room.md` has the gain.
-    pub are_loads_independent: bool,
-}
-
-/// A generator that is out counts as being [at rest](crate::Role::resting_mw).
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Ramp {
-    pub generator: usize,
-    /// The most change from one period to the next, either way.
-    pub mw: f64,
-    /// Its output in the period before the first, if that is known.
-    pub before_mw: Option<f64>,
-}
-
-/// Elements that may trip together.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Contingency {
-    pub name: String,
-    pub branches: Vec<usize>,
-    pub generators: Vec<usize>,
-    pub dc_lines: Vec<usize>,
-}
 
 /// A day to solve.
 #[derive(Clone, Copy)]
@@ -246,6 +211,12 @@ impl Outcome {
     /// Whether to take that of the same day [at leisure](crate::Leads::at_leisure), which must have no more violation.
     pub fn gives_way_to(&self, searched: &Self) -> bool {
         searched.is_as_lawful_as(self)
+    }
+
+    /// With costs in which a generator on its plan costs nothing.
+    pub(crate) fn counted_from_plans(self, grid: &Transmission, outlooks: &[Outlook]) -> Self {
+        let worths = outlooks.iter().map(|it| grid.worth_on_plan(it));
+        self.dearer_by(-grid::PERIOD_HOURS * worths.sum::<f64>())
     }
 
     /// With the zero of all its costs moved.

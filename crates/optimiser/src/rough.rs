@@ -2,6 +2,7 @@
 //! It keeps the ramps and the intact grid's limits where that is easy, and proves nothing.
 
 use crate::answer::Answer;
+use crate::conditions::Conditions;
 use crate::crew::Crew;
 use crate::day::Day;
 use crate::direction::hold_to_one_way;
@@ -11,7 +12,6 @@ use crate::network::{Bold, Dispatch};
 use crate::ramp::Corridors;
 use crate::search::Found;
 use crate::secure::without_guards;
-use crate::transmission::Conditions;
 use crate::{Area, Ending, Hurry, Leads, Outcome, Outlook, Problem, Rules, Transmission};
 
 /// One period in so many is solved with no ramps, for the path that the corridors follow.

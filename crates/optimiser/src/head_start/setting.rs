@@ -3,8 +3,8 @@
 use grid::Complex;
 use summary::Digest;
 
+use crate::conditions::Conditions;
 use crate::day::Day;
-use crate::transmission::Conditions;
 use crate::{Problem, Rules, straight};
 
 /// The most that a period's plans and loads may differ by, over all buses, as a share of its whole load.

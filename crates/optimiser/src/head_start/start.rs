@@ -8,6 +8,7 @@ use super::setting::Setting;
 use super::standard::Standard;
 use crate::answer::Answer;
 use crate::attempts::Attempts;
+use crate::conditions::Conditions;
 use crate::crew::Crew;
 use crate::day::{Candidate, Day};
 use crate::direction::hold_to_one_way;
@@ -17,7 +18,6 @@ use crate::margin::{Lack, Margins, Voltages, foreseen, margins};
 use crate::roster::Roster;
 use crate::search::{descend, resume};
 use crate::secure::{Memory, Watch, check_all, discount_limits, has_carried_limits, mend};
-use crate::transmission::Conditions;
 use crate::{Ending, GridState, Haste, Hurry, Leads, Outcome, Problem, straight};
 
 /// The steps in which a waypoint takes in sets that have come, and more room.

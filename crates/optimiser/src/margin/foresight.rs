@@ -2,10 +2,10 @@
 //! A voltage's room is foreseen only on a slow day, where a second solve costs more than a little too much room.
 
 use super::{Margins, Voltages, margins, voltage};
+use crate::conditions::Conditions;
 use crate::crew::Crew;
 use crate::day::Day;
 use crate::network::Bold;
-use crate::transmission::Conditions;
 use crate::{Hurry, Problem, straight};
 
 /// The plans are solved until the gap is this share of the cost.

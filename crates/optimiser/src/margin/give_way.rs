@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use summary::Trouble;
 
 use super::{Margin, Margins};
+use crate::conditions::Conditions;
 use crate::least::{Effort, is_as_lawful, is_more_secure};
 use crate::network::CLEAR_SHARE;
 use crate::secure::{gravity, unsecured_before};
-use crate::transmission::Conditions;
 use crate::transmission::SECURE;
 use crate::{Ending, GridState, Haste, Hurry, Outcome, Problem, Transmission};
 

@@ -3,10 +3,10 @@
 
 use grid::PERIOD_HOURS;
 
+use crate::conditions::Conditions;
 use crate::crew::Crew;
 use crate::day::{Candidate, Day};
 use crate::secure::set_watches;
-use crate::transmission::Conditions;
 use crate::{Haste, Hurry, Outcome, Problem};
 
 /// Less than this past all of a day's guards is rounding.

@@ -7,8 +7,9 @@ use summary::Shortage;
 use super::Margin;
 use super::sums::{ALLOWANCE, stated};
 use crate::audit::{Audit, Strain};
+use crate::conditions::Conditions;
 use crate::day::{Candidate, Day};
-use crate::transmission::{Conditions, SECURE};
+use crate::transmission::SECURE;
 use crate::{Area, GridState, Haste, Hurry};
 
 /// The room that one period's dispatch needs.

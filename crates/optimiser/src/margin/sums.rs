@@ -8,10 +8,10 @@ use std::sync::Arc;
 use super::headroom::{Exposure, Misses, Parts};
 use super::{Margin, Margins, stretch};
 use crate::audit::{Site, Stated, of_loads};
+use crate::conditions::Conditions;
 use crate::crew::Crew;
 use crate::lanes::*;
 use crate::outage::{Pair, Point, Topology};
-use crate::transmission::Conditions;
 use crate::{Area, GridState, Outlook, Rules, Transmission};
 
 /// Shares are those of the idle grid. This multiple allows for losses and a loaded one.
@@ -71,7 +71,11 @@ pub fn margins(
     for alike in outlooks.chunk_by(Conditions::has_equipment_of) {
         let (outlook, blocks) = (&alike[alike.len() / 2], alike.len().div_ceil(LANES));
         let buses = by_bus(&stated[all.len()..][..alike.len()]);
-        let is_fed = Vec::from_iter(grid.islands(outlook).iter().map(Option::is_some));
+        let is_fed = Vec::from_iter(
+            grid.islands(outlook, &outlook.dc_ways_closed)
+                .iter()
+                .map(Option::is_some),
+        );
         let none = OnBranch {
             blocks: vec![(Sums::NONE, [F64s::ZERO; 4]); blocks],
             shares: [0.0; 2],

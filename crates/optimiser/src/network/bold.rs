@@ -4,7 +4,7 @@ use grid::Complex;
 
 use super::dispatch::{AFRESH_MW, Solved, Warm, keep_better};
 use super::{Dispatch, GridIterate, Model};
-use crate::transmission::Conditions;
+use crate::conditions::Conditions;
 use crate::{Haste, Hurry};
 
 const MOST_STEPS: usize = 100;

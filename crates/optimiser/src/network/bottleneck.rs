@@ -1,24 +1,13 @@
 //! The ratings that hold a period's dispatch back, and what each costs.
 
 use super::GridIterate;
+use crate::Bottleneck;
 use crate::lanes::LANES;
 use crate::secure::{AIMED, Subject};
 
 /// A limit binds if no more than this share of its rating is left beyond any margin, and its price
 /// is a larger share than that of the dearest generator's. A barrier gives every limit some price.
 const MOST_LEFT: f64 = 0.01;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Bottleneck {
-    /// Its row in the case, from 0.
-    pub branch: usize,
-    /// Its place among the rules' contingencies, if it binds after one. The loading is then its guard's.
-    pub contingency: Option<usize>,
-    pub loading_mva: f64,
-    pub rating_mva: f64,
-    /// What one more MVA of its rating would save in an hour.
-    pub price: f64,
-}
 
 impl GridIterate<'_> {
     /// In order of branch and contingency.

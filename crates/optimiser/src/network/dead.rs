@@ -10,7 +10,7 @@ use summary::{Element, Kind};
 
 use super::{GridState, Model};
 use crate::Bus;
-use crate::transmission::Conditions;
+use crate::conditions::Conditions;
 
 impl Model<'_> {
     /// Takes each area's exchange. With no voltage, one can't supply another, or the bus's own load.
@@ -20,7 +20,10 @@ impl Model<'_> {
         exchanges: impl Iterator<Item = (Bus, Complex)> + Clone,
         state: &mut GridState,
     ) {
-        let (islands, ranges) = (self.grid.islands(outlook), self.voltage_ranges(outlook));
+        let (islands, ranges) = (
+            self.grid.islands(outlook, &outlook.dc_ways_closed),
+            self.voltage_ranges(outlook),
+        );
         let rows = self.grid.numbers.iter().enumerate();
         let dead = rows.filter_map(|(row, bus)| {
             let bus = bus.filter(|bus| islands[*bus].is_none())?;

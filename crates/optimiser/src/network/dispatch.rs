@@ -7,8 +7,8 @@ use summary::Kind;
 
 use super::{Bold, CLEAR_SHARE, GridIterate, GridState, Model};
 use crate::Haste;
+use crate::conditions::Conditions;
 use crate::secure::Checked;
-use crate::transmission::Conditions;
 
 /// A period is solved to this share of its cost.
 const ACCURACY: f64 = 1e-7;

@@ -7,9 +7,9 @@ use super::Model;
 use super::flow::Flows;
 use super::node::Nodes;
 use super::output::Outputs;
+use crate::conditions::Conditions;
 use crate::lanes::*;
 use crate::margin::Margin;
-use crate::transmission::Conditions;
 use crate::transmission::{Islands, Supply};
 
 /// The range of a spare bus, or a dead one.
@@ -92,7 +92,11 @@ impl Model<'_> {
         barrier: f64,
     ) -> Vec<Outputs<'_>> {
         let is_live = |supply: &&Supply| islands[supply.feeds[0].bus].is_some();
-        let running: Vec<_> = self.grid.running(outlook).filter(is_live).collect();
+        let running: Vec<_> = self
+            .grid
+            .running(outlook, &outlook.dc_ways_closed, outlook.watch.is_some())
+            .filter(is_live)
+            .collect();
         let loads = self.grid.loads(outlook);
         let demand: f64 = loads.iter().chain(exchanges).map(|s| s.re).sum();
         let active = running.iter().filter(|supply| supply.is_generation());

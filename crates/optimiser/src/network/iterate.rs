@@ -22,9 +22,9 @@ use super::output::Outputs;
 use super::wide::Spot;
 use crate::area::Elasticity;
 use crate::barrier::{Aim, Reach, Step, Tally};
+use crate::conditions::Conditions;
 use crate::lanes::*;
 use crate::sparse::{Matrix, Operator, Pattern};
-use crate::transmission::Conditions;
 
 const LEAST_PRICE: f64 = 1e-9;
 const LEAST_DAMPING: f64 = 1e-4;
@@ -87,7 +87,7 @@ impl<'a> GridIterate<'a> {
         exchanges: Vec<Complex>,
         barrier: f64,
     ) -> Self {
-        let islands = model.grid.islands(outlook);
+        let islands = model.grid.islands(outlook, &outlook.dc_ways_closed);
         let guards = outlook
             .watch
             .as_ref()

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use summary::{Element, Kind, Violations};
 
-use super::{Breach, Dispatch, GridState, weighed};
+use super::{Dispatch, weighed};
+use crate::{Breach, GridState};
 
 /// A violation is clearly less if it is less by this share.
 pub const CLEAR_SHARE: f64 = 0.01;

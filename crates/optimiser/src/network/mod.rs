@@ -23,19 +23,17 @@ mod turn;
 mod wide;
 
 pub(crate) use bold::Bold;
-pub use bottleneck::Bottleneck;
 pub(crate) use dispatch::{Dispatch, PENALTY_LEFT, Solved, keep_better};
 pub(crate) use iterate::GridIterate;
 pub(crate) use lesser::{CLEAR_SHARE, SLIGHT_SHARE};
 pub(crate) use saved::Saved;
 pub(crate) use state::weighed;
-pub use state::{Breach, GridState};
 pub(crate) use tolls::{Taps, Tolled};
 
 use crate::barrier::{Aim, Step};
+use crate::conditions::Conditions;
 use crate::lanes::LANES;
-use crate::transmission::Conditions;
-use crate::{Bus, Outlook, Rules, Transmission};
+use crate::{Bus, GridState, Outlook, Rules, Transmission};
 
 /// A solve has its own unit of money, in which the price that sets the penalties is this. Its floors,
 /// dampings and first barriers then mean the same, whatever unit the case and the areas use.

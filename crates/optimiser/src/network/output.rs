@@ -5,9 +5,10 @@ use grid::Complex;
 use super::block::{Block, PRICE};
 use super::wide::Spot;
 use crate::barrier::{Aim, Step, Tally};
+use crate::conditions::Conditions;
 use crate::lanes::*;
 use crate::limit::Hard;
-use crate::transmission::{Conditions, Outlook, Supply};
+use crate::transmission::{Outlook, Supply};
 
 /// Gives an output whose limits are equal an inside, in MW.
 const LEAST_ROOM: f64 = 1e-6;
@@ -43,7 +44,7 @@ impl<'a> Outputs<'a> {
         barrier: f64,
     ) -> Self {
         let limits = supplies.map(|supply| supply.limits_in(outlook));
-        let costs = supplies.map(|supply| supply.cost_in(outlook));
+        let costs = supplies.map(|supply| supply.cost_in(outlook, outlook.worth_of_plans));
         let least = by_lane(|lane| limits[lane][0]).0;
         let most = by_lane(|lane| limits[lane][1].max(least[lane] + LEAST_ROOM)).0;
         let value = by_lane(|lane| {
@@ -128,7 +129,9 @@ impl<'a> Outputs<'a> {
             let more = extra(supply.feeds[0].bus)
                 .map_or([-2.0 * pull * origin.0[lane], pull], |it| [it, 0.0]);
             for power in [1, 2] {
-                self.cost[power].0[lane] = supply.cost_in(outlook)[power] / money + more[power - 1];
+                self.cost[power].0[lane] = supply.cost_in(outlook, outlook.worth_of_plans)[power]
+                    / money
+                    + more[power - 1];
             }
         }
     }

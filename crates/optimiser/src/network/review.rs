@@ -6,8 +6,8 @@ use super::GridIterate;
 use super::guard::Guards;
 use crate::Hurry;
 use crate::barrier::Step;
+use crate::conditions::Conditions;
 use crate::secure::{News, Review};
-use crate::transmission::Conditions;
 
 /// Broken guards raise the barrier, or the iterate would jam on its way to keep them. By the second
 /// MVA of them that is as high as it goes, which is the first MW at the dearest price.

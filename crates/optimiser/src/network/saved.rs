@@ -6,9 +6,9 @@ use super::flow::Flows;
 use super::guard::Guards;
 use super::output::Levels;
 use super::{GridIterate, Model, Penalties};
+use crate::conditions::Conditions;
 use crate::lanes::F64s;
 use crate::limit::{Soft, Stance};
-use crate::transmission::Conditions;
 
 pub struct Saved {
     /// Angles and voltages.

@@ -3,8 +3,8 @@
 use grid::Complex;
 
 use super::{Dispatch, GridIterate};
+use crate::conditions::Conditions;
 use crate::lanes::F64s;
-use crate::transmission::Conditions;
 use crate::{Haste, Hurry};
 
 /// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.

@@ -8,13 +8,13 @@ use super::block::{ANGLE, VOLTAGE, Vector};
 use super::flow::Flows;
 use super::guard::Guards;
 use super::node::PER_PU;
-use super::{
-    Bottleneck, GridIterate, RAMP_WEIGHT, REFERENCE_PRICE, UNSERVED_WEIGHT, VOLTAGE_WEIGHT,
-};
+use super::{GridIterate, RAMP_WEIGHT, REFERENCE_PRICE, UNSERVED_WEIGHT, VOLTAGE_WEIGHT};
+use crate::GridState;
 use crate::lanes::*;
 use crate::limit::Soft;
 use crate::secure::Key;
-use crate::transmission::Owner;
+use crate::state::TOLERANCE;
+use crate::transmission::{Owner, loading};
 
 /// The lower bound holds for angles, in radians, and voltages, in per unit, this near the iterate's.
 const ANGLE_RADIUS: f64 = 0.1;
@@ -23,62 +23,6 @@ const VOLTAGE_RADIUS: f64 = 0.1;
 const RESERVE_RADIUS: f64 = 1e3;
 /// No ordinary price is as far below zero as this.
 const SURPLUS_PRICE: f64 = 3.0 * REFERENCE_PRICE;
-/// Smaller violations than these are rounding, in MW and in thousandths of a per unit.
-const TOLERANCE: f64 = 1e-3;
-
-/// One period's AC power flow. Each list has the case's own rows, with zero for what is off.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct GridState {
-    pub voltages: Vec<Complex>,
-    /// What one more MWh would cost at each bus.
-    pub prices: Vec<f64>,
-    pub generation: Vec<Complex>,
-    /// The power that enters each branch at its from end, and at its to end.
-    pub flows: Vec<[Complex; 2]>,
-    /// The same for each DC line.
-    pub dc_flows: Vec<[Complex; 2]>,
-    pub bottlenecks: Vec<Bottleneck>,
-    pub breaches: Vec<Breach>,
-    /// Their extent.
-    pub violations: Violations,
-}
-
-impl GridState {
-    /// The larger of the powers at a branch's two ends.
-    pub fn loading_mva(&self, row: usize) -> f64 {
-        loading_mva(self.flows[row])
-    }
-
-    /// Notes an excess, unless it is rounding.
-    pub(crate) fn note(&mut self, kind: Kind, excess: f64, element: impl FnOnce() -> Element) {
-        let is_real = match kind {
-            Kind::UnservedP | Kind::UnservedQ => excess.abs() > 2.0 * TOLERANCE,
-            Kind::Overload | Kind::Angle => excess > TOLERANCE,
-            Kind::Ramp => excess > 3.0 * TOLERANCE,
-            Kind::LowVoltage | Kind::HighVoltage => excess > TOLERANCE / PER_PU,
-        };
-        if is_real {
-            self.violations.add(kind, excess);
-            let element = element();
-            self.breaches.push(Breach {
-                kind,
-                element,
-                excess,
-            });
-        }
-    }
-
-    pub(crate) fn forget_ramps(&mut self) {
-        self.breaches.retain(|it| it.kind != Kind::Ramp);
-        self.violations.ramp_mw = 0.0;
-    }
-
-    pub(super) fn note_imbalance(&mut self, lacking: Complex, bus: u64) {
-        self.note(Kind::UnservedP, lacking.re, || Element::Bus(bus));
-        self.note(Kind::UnservedQ, lacking.im, || Element::Bus(bus));
-    }
-}
-
 /// The published figures together, weighted as their penalties are at first.
 pub(crate) fn weighed(it: &Violations) -> f64 {
     let unserved = it.unserved_mw + it.unserved_mvar;
@@ -90,18 +34,6 @@ pub(crate) fn weighed(it: &Violations) -> f64 {
 
 fn beyond(value: f64, tolerance: f64) -> f64 {
     if value > tolerance { value } else { 0.0 }
-}
-
-fn loading_mva([from, to]: [Complex; 2]) -> f64 {
-    from.norm_sqr().max(to.norm_sqr()).sqrt()
-}
-
-/// A violation in a period that is known.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Breach {
-    pub kind: Kind,
-    pub element: Element,
-    pub excess: f64,
 }
 
 impl GridIterate<'_> {
@@ -311,7 +243,7 @@ impl GridIterate<'_> {
             let ends = flows.power.map(|end| end.lane(lane));
             cost += price * (ends[0] + ends[1]).re;
             let voltage = self.nodes[near / LANES].voltage.0[near % LANES] - VOLTAGE_RADIUS;
-            let by_rating = |mva: f64| (mva + loading_mva(ends)) / (branch.stiffness() * voltage);
+            let by_rating = |mva: f64| (mva + loading(ends)) / (branch.stiffness() * voltage);
             let across = branch
                 .rating
                 .map_or(f64::INFINITY, by_rating)
@@ -388,7 +320,7 @@ impl GridIterate<'_> {
             let mut ends = flows.power.map(|end| end.lane(lane));
             let element = || Element::Branch(branch.row as u32 + 1);
             if let Some(rating) = branch.rating {
-                state.note(Kind::Overload, loading_mva(ends) - rating, element);
+                state.note(Kind::Overload, loading(ends) - rating, element);
             }
             let [first, second] = branch
                 .buses

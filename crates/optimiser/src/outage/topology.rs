@@ -47,7 +47,7 @@ impl Topology {
         contingencies: &[Contingency],
     ) -> Vec<Arc<[Self]>> {
         let states = crew.map(outlooks, |&it| {
-            let is_fed = Vec::from_iter(grid.islands(&it.into()).iter().map(Option::is_some));
+            let is_fed = Vec::from_iter(grid.islands(it, &[]).iter().map(Option::is_some));
             (&it.branches_out, is_fed)
         });
         let kinds = Vec::from_iter(BTreeSet::from_iter(&states));

@@ -113,7 +113,7 @@ impl WhatIf<'_> {
     }
 
     fn islands(self, contingency: &Contingency) -> Vec<Topology> {
-        let islands = self.grid.islands(&self.outlook.into());
+        let islands = self.grid.islands(self.outlook, &[]);
         let is_fed = Vec::from_iter(islands.iter().map(Option::is_some));
         let (out, list) = (
             &self.outlook.branches_out,

@@ -6,10 +6,10 @@
 use grid::Complex;
 
 use super::{Period, Ramps};
+use crate::conditions::Conditions;
 use crate::day::{Candidate, Day};
 use crate::network::Dispatch;
 use crate::secure::dispatch_somehow;
-use crate::transmission::Conditions;
 use crate::{Haste, Hurry};
 
 /// Where a period breaks a limit in its corridors, they are opened by these shares of each ramp in turn.

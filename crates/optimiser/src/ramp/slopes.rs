@@ -4,8 +4,8 @@
 
 use summary::{Element, Kind};
 
+use crate::conditions::Conditions;
 use crate::network::{Dispatch, Model};
-use crate::transmission::Conditions;
 use crate::{GridState, Ramp, Role};
 
 /// A ramp that output limits force open is opened this much further, in MW.

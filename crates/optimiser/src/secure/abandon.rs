@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::concede::RAMP_REACH;
 use super::{Checked, Guard};
+use crate::conditions::Conditions;
 use crate::day::{Candidate, Day};
-use crate::transmission::Conditions;
 use crate::transmission::SECURE;
 use crate::{GridState, Rules, Transmission};
 

@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 
 use super::set_watches;
+use crate::conditions::Conditions;
 use crate::crew::Crew;
 use crate::outage::{Limited, Point, Sweep, Trial};
-use crate::transmission::Conditions;
 use crate::transmission::SECURE;
 use crate::{GridState, Haste, Hurry, Outlook, Rules, Transmission};
 

@@ -6,11 +6,11 @@ use super::carry::{Hindsight, Legacy};
 use super::lesson::suspects;
 use super::watch::SLIGHT_WORK;
 use super::{Review, Watch, carry};
+use crate::conditions::Conditions;
 use crate::crew::Crew;
 use crate::day::{Candidate, Day};
 use crate::network::{Bold, Dispatch, Model, Solved};
 use crate::outage::{TRIALS, Topology};
-use crate::transmission::Conditions;
 use crate::{GridState, Haste, Hurry, Rules, Transmission};
 
 /// The plans are searched for suspects when their gaps have fallen to these shares of their costs.

@@ -7,10 +7,10 @@ use super::check::{Checked, check};
 use super::guard::{Guard, Key, Side, Subject};
 use super::lesson::learn;
 use super::reserve::{NEED_SHARE, Room};
+use crate::conditions::Conditions;
 use crate::margin::Margins;
 use crate::network::Model;
 use crate::outage::{Point, Sweep, Topology};
-use crate::transmission::Conditions;
 use crate::transmission::SECURE;
 use crate::{GridState, Hurry, Outlook, Rules, Transmission};
 

@@ -4,10 +4,7 @@
 //! A solve's tolerances are shares of its cost, which on plan would be nothing. So it also counts a
 //! fixed *worth* for each planned MW, which is taken off its outcome at the end.
 
-use grid::PERIOD_HOURS;
-
 use super::{Outlook, Transmission};
-use crate::Outcome;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Bid {
@@ -78,15 +75,12 @@ impl Outlook {
     }
 }
 
-impl Outcome {
-    /// With costs in which a generator on its plan costs nothing.
-    pub(crate) fn counted_from_plans(self, grid: &Transmission, outlooks: &[Outlook]) -> Self {
-        let of_period = |outlook: &Outlook| {
-            let rows = (0..outlook.bids.len()).filter(|row| grid.runs(*row, outlook));
-            let planned = rows.filter_map(|row| Some(outlook.bid(row)?.plan_mw.max(0.0)));
-            planned.sum::<f64>() * outlook.worth_of_plans()
-        };
-        self.dearer_by(-PERIOD_HOURS * outlooks.iter().map(of_period).sum::<f64>())
+impl Transmission {
+    /// What the plans of the generators that run are worth for an hour.
+    pub(crate) fn worth_on_plan(&self, outlook: &Outlook) -> f64 {
+        let rows = (0..outlook.bids.len()).filter(|row| self.runs(*row, outlook));
+        let planned = rows.filter_map(|row| Some(outlook.bid(row)?.plan_mw.max(0.0)));
+        planned.sum::<f64>() * outlook.worth_of_plans()
     }
 }
 

@@ -21,7 +21,6 @@ use summary::Digest;
 
 pub use bid::Bid;
 pub(crate) use branch::{AngleLimits, Branch, Branches};
-pub(crate) use outlook::Conditions;
 pub use outlook::Outlook;
 pub(crate) use rating::{AS_IT_WAS, SECURE, loading};
 pub use role::Role;
@@ -32,8 +31,6 @@ use crate::sparse::{Pattern, elimination_order};
 
 /// Stands in for a `Vmax` that is infinite.
 const MOST_VOLTAGE_PU: f64 = 1e3;
-/// The share of all capacity that may be a reserve, at a price that says nothing of the rest.
-const RESERVE_SHARE: f64 = 0.05;
 
 /// From so many buses, a day with ramps or contingencies takes seconds to solve.
 const LARGE: usize = 500;
@@ -200,7 +197,7 @@ impl Transmission {
 
     /// By row, whether a generator reaches each bus.
     pub fn are_live(&self, outlook: &Outlook) -> Vec<bool> {
-        let islands = self.islands(&outlook.into());
+        let islands = self.islands(outlook, &[]);
         Vec::from_iter(
             self.numbers
                 .iter()
@@ -243,36 +240,6 @@ impl Transmission {
         row.expect("a curve's bus has its two sides")
     }
 
-    /// The dearest marginal cost of any generator at the output that the whole load would need.
-    pub(crate) fn dearest_mwh(&self, outlooks: &[Conditions]) -> f64 {
-        self.offers(outlooks).map(|it| it.1).fold(0.0, f64::max)
-    }
-
-    /// The same, but for a small reserve.
-    pub(crate) fn ordinary_mwh(&self, outlooks: &[Conditions]) -> f64 {
-        let mut offers: Vec<_> = self.offers(outlooks).filter(|it| it.1 > 0.0).collect();
-        offers.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let mut reserve = RESERVE_SHARE * offers.iter().map(|it| it.0).sum::<f64>();
-        let dearest = offers.into_iter().find(|(mw, _)| {
-            reserve -= mw;
-            reserve <= 0.0
-        });
-        dearest.map_or(0.0, |it| it.1)
-    }
-
-    /// Each supply's range and marginal cost, as far as the whole load would need it.
-    fn offers(&self, outlooks: &[Conditions]) -> impl Iterator<Item = (f64, f64)> {
-        let load: f64 = self.buses.iter().map(|bus| bus.load.re.abs()).sum();
-        self.supplies
-            .iter()
-            .map(move |supply @ Supply { limits, cost, .. }| {
-                let bids = outlooks.iter().filter_map(|it| it.bid(supply.plant()?));
-                let price = (bids.map(Bid::dearest).reduce(f64::max))
-                    .unwrap_or_else(|| cost[1].abs() + 2.0 * cost[2] * limits[1].min(load));
-                ((limits[1] - limits[0]).min(load), price)
-            })
-    }
-
     /// Each bus's own load.
     pub(crate) fn loads(&self, outlook: &Outlook) -> Vec<Complex> {
         let mut loads = vec![Complex::ZERO; self.buses.len()];
@@ -284,23 +251,29 @@ impl Transmission {
         loads
     }
 
-    pub(crate) fn running(&self, outlook: &Conditions) -> impl Iterator<Item = &Supply> {
-        let (own, tiers) = match outlook.watch {
-            Some(_) => (&self.ported, &self.tiers[1]),
-            None => (&self.supplies, &self.tiers[0]),
+    /// Takes the way that each DC line may not run, if that has been settled, and whether guards need the ports.
+    pub(crate) fn running(
+        &self,
+        outlook: &Outlook,
+        ways_closed: &[Way],
+        has_ports: bool,
+    ) -> impl Iterator<Item = &Supply> {
+        let (own, tiers) = match has_ports {
+            true => (&self.ported, &self.tiers[1]),
+            false => (&self.supplies, &self.tiers[0]),
         };
         let all = own.iter().chain(tiers).filter(|it| it.suits(outlook));
         all.filter(|supply| match &supply.owner {
             Owner::Generator(row) | Owner::Curve(row) => !outlook.generators_out.contains(row),
             Owner::DcLine(row, way) => {
-                let is_closed = way.is_some() && outlook.dc_ways_closed.get(*row) == way.as_ref();
+                let is_closed = way.is_some() && ways_closed.get(*row) == way.as_ref();
                 !outlook.dc_lines_out.contains(row) && !is_closed
             }
             Owner::Nobody => true,
         })
     }
 
-    pub(crate) fn islands(&self, outlook: &Conditions) -> Box<Islands> {
+    pub(crate) fn islands(&self, outlook: &Outlook, ways_closed: &[Way]) -> Box<Islands> {
         let mut neighbours = vec![Vec::new(); self.buses.len()];
         for &Branch {
             row, buses: [a, b], ..
@@ -313,12 +286,12 @@ impl Transmission {
         }
         let mut islands = vec![None; self.pattern.size()];
         let sources = self
-            .running(outlook)
+            .running(outlook, ways_closed, false)
             .filter(|supply| supply.is_source(outlook));
         let mut roots: VecDeque<_> = sources.map(|supply| supply.feeds[0].bus).collect();
         // A DC line makes its far end live, as a generator does its capability curve.
         let mut beyond = vec![Vec::new(); self.buses.len()];
-        for supply in self.running(outlook) {
+        for supply in self.running(outlook, ways_closed, false) {
             if let Some((a, b)) = supply.buses_joined().filter(|it| it.1 < self.hub()) {
                 beyond[a].push(b);
                 if matches!(supply.owner, Owner::DcLine(..)) {

@@ -8,9 +8,9 @@
 use grid::Complex;
 use grid::matpower::{Cost, DcLine, Generator};
 
+use super::Outlook;
 use super::bid::Tier;
 use super::cost::pieces;
-use super::{Conditions, Outlook};
 use crate::lanes::along;
 
 /// Stands in for a limit that is infinite.
@@ -200,11 +200,9 @@ impl Supply {
         }
     }
 
-    pub fn cost_in(&self, outlook: &Conditions) -> [f64; 3] {
+    pub fn cost_in(&self, outlook: &Outlook, worth_of_plans: f64) -> [f64; 3] {
         let bid = self.plant().and_then(|row| outlook.bid(row));
-        (self.tier.zip(bid)).map_or(self.cost, |(tier, bid)| {
-            bid.terms(tier, outlook.worth_of_plans)
-        })
+        (self.tier.zip(bid)).map_or(self.cost, |(tier, bid)| bid.terms(tier, worth_of_plans))
     }
 
     /// Its generator's row, if it is a piece of that one's P.

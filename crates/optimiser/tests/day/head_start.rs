@@ -15,7 +15,7 @@ use synthetic::summaries::stand_in;
 use crate::ac::check_stated_violations;
 use crate::fleet::{Fleet, start};
 use crate::large::enlarged;
-use crate::secure::{dilemma, meshed, weak_lines};
+use crate::secure::{dilemma, later_dilemma, meshed, weak_lines};
 use crate::voltages::{MORE_LOAD, down_a_long_line};
 
 const AREAS: usize = 40;
@@ -280,15 +280,27 @@ fn a_secure_day_tells_of_its_setpoints_before_it_is_checked() {
 
 /// From nothing, each of these days takes several solves.
 #[test]
-fn concessions_and_room_in_voltages_are_decided_before_the_gate() {
+fn later_concessions_and_room_in_voltages_are_decided_before_the_gate() {
     for fleet in [
-        dilemma(),
-        enlarged(dilemma(), 0),
+        later_dilemma(),
+        enlarged(later_dilemma(), 0),
         down_a_long_line(0.0, MORE_LOAD),
     ] {
         let storm = Storm::new(fleet, 0);
         let [own, _] = storm.solve_from(storm.rehearsed(0.0, AT_EASE));
         assert!(own.is_resumed && own.voltage_shortages.is_empty(), "{own}");
+    }
+}
+
+#[test]
+fn the_first_periods_concession_is_decided_after_the_gate() {
+    for fleet in [dilemma(), enlarged(dilemma(), 0)] {
+        let storm = Storm::new(fleet, 0);
+        let [own, _] = storm.solve_from(storm.rehearsed(0.0, AT_EASE));
+        assert!(
+            !own.is_resumed && own.security.studied().unsecured == 2,
+            "{own}"
+        );
     }
 }
 

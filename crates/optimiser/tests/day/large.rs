@@ -9,7 +9,7 @@ use summary::Trouble;
 use crate::ac::check_stated_violations;
 use crate::fleet::{Fleet, assert_near};
 use crate::haste::hurried;
-use crate::secure::{dilemma, meshed, weak_lines};
+use crate::secure::{dilemma, later_dilemma, meshed, weak_lines};
 
 pub fn enlarged(mut fleet: Fleet, at: usize) -> Fleet {
     let case = &mut fleet.case;
@@ -55,8 +55,8 @@ fn a_large_grid_is_as_secure_and_as_cheap_and_never_overstates_its_savings() {
 }
 
 #[test]
-fn its_next_cycle_keeps_a_concession_and_needs_no_second_solve() {
-    let mut fleet = enlarged(dilemma(), 0);
+fn its_next_cycle_keeps_a_later_periods_concession_and_needs_no_second_solve() {
+    let mut fleet = enlarged(later_dilemma(), 0);
     let (first, both) = hurried(&fleet, Haste::None, 0);
     assert_eq!(first.security.studied().unsecured, 2);
     fleet.rules.carried = Some((first.security.carried, 0));
@@ -66,6 +66,23 @@ fn its_next_cycle_keeps_a_concession_and_needs_no_second_solve() {
     let (calm, asked) = hurried(&fleet, Haste::None, 0);
     assert_eq!(calm.security.studied().unsecured, 2);
     assert!(2 * asked < both, "{asked} of {both}");
+    assert_eq!(calm.ending, Ending::Stopped);
+}
+
+#[test]
+fn its_first_period_keeps_a_concession_only_in_haste() {
+    let mut fleet = enlarged(dilemma(), 0);
+    fleet.rules.carried = Some((fleet.solve().security.carried, 0));
+    for (haste, ending) in [
+        (Haste::None, Ending::Optimal),
+        (Haste::Some, Ending::Stopped),
+    ] {
+        let next = hurried(&fleet, haste, 0).0;
+        assert_eq!(
+            (next.security.studied().unsecured, next.ending),
+            (2, ending)
+        );
+    }
 }
 
 #[test]

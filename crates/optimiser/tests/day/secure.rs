@@ -408,6 +408,14 @@ pub fn dilemma() -> Fleet {
     fleet
 }
 
+/// The same, after a first period whose load is too light for that.
+pub fn later_dilemma() -> Fleet {
+    let (mut fleet, mut two) = (dilemma(), pair(0.0, &[0.0, 1.0]));
+    fleet.members[0].summary = two.members.remove(0).summary;
+    fleet.outlooks = two.outlooks;
+    fleet
+}
+
 #[test]
 fn what_cannot_be_secured_costs_no_other_contingency_its_security() {
     let fleet = dilemma();

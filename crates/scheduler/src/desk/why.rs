@@ -71,7 +71,8 @@ pub(super) fn describe(schedule: &Schedule, summary: &Summary, inputs: Option<&I
         .cloned()
         .unwrap_or_else(|| AreaDay::of_summary(part, Some(summary)));
     let mut moves = moves(&day.periods, summary);
-    if moves.is_empty() {
+    let of_q = moved_q(schedule, &part.setpoints, summary);
+    if moves.is_empty() && of_q.is_none() {
         return format!("Cycle {} left {area} on its plan.\n", header.cycle);
     }
     let mut text = format!("Why cycle {} moved {area} off its plan:\n", header.cycle);
@@ -116,10 +117,32 @@ pub(super) fn describe(schedule: &Schedule, summary: &Summary, inputs: Option<&I
             rest.len()
         );
     }
+    text.extend(of_q);
     if grid.is_none() {
         text += "  The other causes are in the grid's own schedule, which only the transmission operator may read.\n";
     }
     text
+}
+
+/// The largest move of its Q, if that counts.
+fn moved_q(schedule: &Schedule, setpoints: &[Vec<f64>], summary: &Summary) -> Option<String> {
+    let plans = summary.periods.iter().map(|it| it.plan);
+    let size = plans.clone().map(|[p, q]| p.hypot(q)).fold(0.0, f64::max);
+    let moves = (0..).zip(
+        setpoints
+            .iter()
+            .zip(plans)
+            .map(|(it, plan)| it[1] - plan[1]),
+    );
+    let (period, mvar) = moves.max_by(|a, b| a.1.abs().total_cmp(&b.1.abs()))?;
+    (mvar.abs() >= LEAST_MOVE.0.max(LEAST_MOVE.1 * size)).then(|| {
+        format!(
+            "  Its Q is moved most at {} UTC, to {:.2} Mvar {} import. Q is moved for the grid's voltages, ratings and losses, or where the area's own set needs it.\n",
+            (schedule.header().start + PERIOD * period).strftime("%F %R"),
+            mvar.abs(),
+            if mvar > 0.0 { "more" } else { "less" },
+        )
+    })
 }
 
 fn moved_mw(period: &AreaPeriod) -> f64 {

@@ -32,15 +32,9 @@ pub async fn save(client: &Client, cycle: Option<u64>, folder: &Path) -> Result<
         client.schedule(number).await?,
         client.inputs_at(version).await?,
     );
-    let mut frozen = client.frozen(number).await?;
-    // A summary that its scheduler couldn't use is on fallback here too.
-    for part in schedule.parts() {
-        let area = frozen.areas.get_mut(&part.area);
-        area.context("the schedule has an area that was not frozen")?
-            .basis = part.basis;
-    }
-
-    let digests = Vec::from_iter(schedule.parts().iter().filter_map(|it| digest(it.basis)));
+    // A summary that its scheduler couldn't use is saved too, since an edit may mend the cause.
+    let frozen = client.frozen(number).await?;
+    let digests = Vec::from_iter(frozen.areas.values().filter_map(|it| digest(it.basis)));
     for some in digests.chunks(MAX_FETCH) {
         for (digest, bytes) in some.iter().zip(client.fetch(some).await?) {
             write(&folder.join(SUMMARIES).join(digest.to_string()), &bytes)?;
