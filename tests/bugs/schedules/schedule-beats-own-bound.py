@@ -2,15 +2,19 @@
 
 Three plants have plans, and there is no area, so the cost is the sum of `moves.csv`. The second plant is starting,
 and has a `response`. Every branch is a contingency, and the schedule is secure. With `--control` it has no `response`.
+With `--rigid` it isn't starting, but has no range at all.
 """
+
+import sys
 
 from harness.played import Played, bus, grid, line, plant
 from harness.script import CONTROL, main
 from harness.secure_exchange import case_text
 
+MOST_MW, LEAST_MW = (40, 40) if "--rigid" in sys.argv else (200, 80)
 CASE = grid(
     [bus(1, kind=3), bus(2, 150)],
-    [plant(1, 200), plant(2, 200, least_mw=80), plant(2, 400)],
+    [plant(1, 200), plant(2, MOST_MW, least_mw=LEAST_MW), plant(2, 400)],
     [line(1, 2, 0.02, 300)] * 2,
     [20, 40, 90],
 )
@@ -19,7 +23,7 @@ UNITS = f"""generator,response,plan_profile,price_up,price_down
 2,{"" if CONTROL else 9},second,50,-30
 3,1,third,100,-25
 """
-SHARES = dict(load=1, first=0.22, second=0.2, third=0.3)
+SHARES = dict(load=1, first=0.22, second=40 / MOST_MW, third=0.3)
 
 
 def check():

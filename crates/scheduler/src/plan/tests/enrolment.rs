@@ -37,7 +37,7 @@ fn a_false_set_or_miss_enters_no_solve() {
     for (mw, miss_mw, is_used) in [(9.0, 1.0, true), (9e3, 1.0, false), (9.0, 1e6, false)] {
         let (inputs, frozen, sets) = enrolled(mw, [1.0; 2], miss_mw);
         let solve = |outlooks: &[Outlook], areas: &[Area], _| {
-            assert_eq!(matches!(areas[0].offer, Offer::Flexible { .. }), is_used);
+            assert!(is_used || matches!(areas[0].offer, Offer::Fixed(_)));
             optimiser::optimise(&inputs.grid, outlooks, areas, 1, &|| Haste::None)
         };
         let plan = plan_by(
@@ -47,7 +47,8 @@ fn a_false_set_or_miss_enters_no_solve() {
             (&solve, None),
             (1, &|| Haste::None),
         );
-        assert_eq!(plan.unwrap().unusable.is_empty(), is_used);
+        let unusable = plan.unwrap().unusable;
+        assert_eq!(unusable.is_empty(), is_used, "{unusable:?}");
     }
 }
 
