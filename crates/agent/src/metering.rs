@@ -17,6 +17,8 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_mins(3
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How often a waiting copy sends the readings that it has been given.
 const WAITING_COPY_PAUSE: Duration = Duration::from_secs(30);
+/// How many of a retired area's calls may fail.
+const LAST_TRIES: usize = 3;
 /// These take a little over half of the area's allowance of writes, which each cycle fills up.
 const ROWS_A_CYCLE: f64 = 10.0 * BATCH as f64;
 /// A call costs as much of that allowance as this many rows.
@@ -159,7 +161,7 @@ pub(super) async fn send_while_waiting(
             false => log.hear(registry_progress),
         }
         let batch = log.next_batch();
-        if !batch.is_empty() && add_unstamped(area, client, &batch).await {
+        if !batch.is_empty() && add_unstamped(area, client, &batch).await.is_ok() {
             log.sent(&batch, registry_progress.declared);
             // Both copies draw on one allowance.
             pause = pause.max(PAUSES[1] * batch.len() as u32 / BATCH as u32);
@@ -168,26 +170,33 @@ pub(super) async fn send_while_waiting(
 }
 
 impl MeterLog {
-    /// A retired area can make no other call, but is still paid for its last periods.
+    /// A retired area can make no other call, but is still paid for its last periods. Rows from after those
+    /// fail their call, so the oldest go first. It ends at the first call that keeps failing.
     pub async fn send_last(&self, area: &str, client: &Client) {
-        loop {
-            let batch = self.next_batch();
-            let call = timeout(PATIENCE, add_unstamped(area, client, &batch));
-            if batch.is_empty() || call.await != Ok(true) {
+        let mut failures = 0;
+        while failures < LAST_TRIES {
+            let batch = self.oldest_batch();
+            if batch.is_empty() {
                 return;
             }
-            // It can't learn how far the registry has got.
-            self.sent(&batch, Timestamp::MIN);
+            match timeout(PATIENCE, add_unstamped(area, client, &batch)).await {
+                // It can't learn how far the registry has got, so any that runs it again gets them again.
+                Ok(Ok(())) => self.sent(&batch, Timestamp::MAX),
+                Ok(Err(Error::Refused(_) | Error::Denied(_))) => return,
+                _ => {
+                    failures += 1;
+                    sleep(PAUSES[0]).await;
+                }
+            }
         }
     }
 }
 
-/// Returns whether they were taken.
-async fn add_unstamped(area: &str, client: &Client, batch: &[MeterReading]) -> bool {
+async fn add_unstamped(area: &str, client: &Client, batch: &[MeterReading]) -> Result<(), Error> {
     let add = AddReadings {
         area: area.into(),
         stamp: None,
         readings: batch.into(),
     };
-    client.call(add).await.is_ok()
+    client.call(add).await.map(drop)
 }

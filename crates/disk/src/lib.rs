@@ -47,6 +47,11 @@ pub trait Disk: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// When a file was last written or moved. Unlike [`Disk::modified`], no copy can carry this over.
+    fn changed(&self, path: &str) -> io::Result<Option<SystemTime>> {
+        self.modified(path)
+    }
+
     /// Parts of a file, each cut short where the file ends. A missing file is an error, and a
     /// sector that can't be read is one of kind [`io::ErrorKind::InvalidData`].
     fn read_spans(&self, path: &str, spans: &[Range<u64>]) -> io::Result<Vec<Vec<u8>>>;

@@ -82,6 +82,14 @@ impl Disk for RealDisk {
         })
     }
 
+    fn changed(&self, path: &str) -> io::Result<Option<SystemTime>> {
+        let since =
+            |it: fs::Metadata| Duration::new(it.ctime().max(0) as u64, it.ctime_nsec() as u32);
+        self.at(path, |path| {
+            if_found(fs::metadata(path).map(|it| SystemTime::UNIX_EPOCH + since(it)))
+        })
+    }
+
     fn read_spans(&self, path: &str, spans: &[Range<u64>]) -> io::Result<Vec<Vec<u8>>> {
         self.at(path, |path| {
             let file = File::open(path)?;

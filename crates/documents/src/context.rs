@@ -45,6 +45,8 @@ pub struct Basis {
     pub after: Revision,
     /// Its file has had these models from this revision on.
     since: Revision,
+    /// The same for the models before these.
+    former_since: Option<Revision>,
 }
 
 impl Basis {
@@ -122,6 +124,7 @@ impl Rules {
             models: held.chain(own.iter().copied()).cloned().collect(),
             after: holdings.highest(file).unwrap_or_default(),
             since: revision,
+            former_since: None,
         };
         let others = holdings.of(file).filter_map(|it| {
             let basis = it.context.bases.first()?;
@@ -131,14 +134,28 @@ impl Rules {
         if (self.kind)(file) == Kind::Forecast && own.is_empty() && holdings.is_passed(&id.name) {
             // It is late, so models that were sent after it may have overtaken it.
             let same = above.iter().find(|it| it.1.since < revision);
-            let same = same.or(below.last()).map(|it| it.1.clone());
-            let after = basis.after;
-            basis = Basis {
-                after,
-                ..same.unwrap_or_default()
+            // The revision just below may be retired, and a lower one be for yet other models.
+            let former = || {
+                let mut next = above.iter().filter_map(|it| it.1.former_since);
+                let since = next.find(|it| *it < revision)?;
+                below
+                    .iter()
+                    .rfind(|it| it.1.since == since && !it.1.models.is_empty())
             };
-        } else if let Some((_, last)) = below.last().filter(|it| it.1.has_same_highest(&basis)) {
-            basis.since = last.since;
+            let same = same.or_else(former).map(|it| it.1.clone());
+            let unknown = Basis {
+                since: revision,
+                ..Basis::default()
+            };
+            basis = Basis {
+                after: basis.after,
+                ..same.unwrap_or(unknown)
+            };
+        } else if let Some((_, last)) = below.last() {
+            (basis.since, basis.former_since) = match last.has_same_highest(&basis) {
+                true => (last.since, last.former_since),
+                false => (revision, Some(last.since)),
+            };
         }
         basis
     }

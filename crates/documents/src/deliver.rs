@@ -30,7 +30,10 @@ pub fn deliver(
     let mut is_taken = false;
     while since.elapsed() < ANSWER_PATIENCE || !is_taken {
         if let Some(answers) = request.answers()? {
-            return Ok(answers);
+            return Ok(match &answers[..] {
+                [(name, answer)] if name.is_empty() => for_all(answer.clone()),
+                _ => answers,
+            });
         }
         if !is_taken && since.elapsed() >= PATIENCE {
             if request.withdraw()? {
@@ -68,7 +71,7 @@ fn leave(
         folder.remove(&format!("{name}{ACK}"))?;
         disk::replace(folder, name, bytes)?;
     }
-    let (mut answers, marker) = (Vec::new(), crate::lot::marker(&names)?);
+    let (mut answers, marker) = (Vec::new(), crate::marker::of_lot(&names)?);
     for name in names {
         disk::replace(folder, &format!("{name}{MARKER}"), &marker)?;
         let text = format!("no process has taken it yet. One will answer in {name}{ACK}");

@@ -23,6 +23,8 @@ pub struct Inventory {
     /// The retired models that it has as bases.
     bases: BTreeSet<Id>,
     conflicts: Vec<Conflict>,
+    was_noted: bool,
+    lost_incarnations: u64,
     /// By file, how many retired names it remembers.
     remembered: BTreeMap<String, usize>,
 }
@@ -40,6 +42,7 @@ impl Inventory {
         let mut both = (self.contexts.iter()).filter_map(|(id, it)| Some((it, own.get(id)?)));
         let mut needed = self.contexts.values().flat_map(|it| it.models());
         !own.conflicts().all(is_known)
+            || self.lost_incarnations < own.lost_incarnations
             || both.any(|(theirs, own)| !theirs.covers(&own.context))
             || needed.any(|it| !self.has_basis(it) && own.bases.contains_key(it))
     }
@@ -59,6 +62,8 @@ impl Holdings {
                 .map(|(id, it)| (id.clone(), it.clone()))
                 .collect(),
             bases: self.bases.keys().cloned().collect(),
+            was_noted: self.was_noted(),
+            lost_incarnations: self.lost_incarnations,
             conflicts: self.conflicts().cloned().collect(),
             remembered: (self.retired.keys())
                 .map(|file| (file.clone(), self.delivered_names(file).count()))
@@ -172,7 +177,10 @@ impl Kept {
                 .keys()
                 .filter(|it| it.name.revision == Revision::FIRST);
             let moving = begins.then(|| Fact::Moving(first.cloned().collect()));
-            writer.record(disk, shared.into_iter().chain(moving).collect())?;
+            let noted = (has_all && theirs.was_noted && !own.was_noted()).then_some(Fact::Noted);
+            let lost = Some(theirs.lost_incarnations).filter(|it| *it > own.lost_incarnations);
+            let facts = [shared, moving, noted, lost.map(Fact::LostIncarnations)];
+            writer.record(disk, facts.into_iter().flatten().collect())?;
             writer.finish_moving(disk)?;
             let spent = spent.into_iter().filter(|_| has_all);
             let (known, unknown): (Vec<_>, _) = spent.partition(|it| writer.holdings.knows(&it.0));

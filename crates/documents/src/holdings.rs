@@ -33,6 +33,12 @@ pub struct Holdings {
     pub(crate) retired: BTreeMap<String, Arc<Retired>>,
     /// By file.
     conflicts: BTreeMap<String, Conflict>,
+    /// Files that lay beside the first ones, and are named like them, and links that were among them. Each is
+    /// harmless while it has these bytes.
+    litter: BTreeMap<String, Digest>,
+    was_noted: bool,
+    /// How many ranges of amendments were given out by incarnations that the registry has forgotten.
+    pub(crate) lost_incarnations: u64,
     has_begun: bool,
     is_shared: bool,
     /// The first start's documents, until their plain files have been removed.
@@ -62,6 +68,9 @@ pub(crate) enum Fact {
     Conflict(Conflict),
     /// This revision has been accepted elsewhere.
     Passed(Name),
+    Litter(String, Digest),
+    Noted,
+    LostIncarnations(u64),
 }
 
 fn versions(revisions: RangeInclusive<Revision>) -> RangeInclusive<Version> {
@@ -211,6 +220,15 @@ impl Holdings {
         self.has_begun
     }
 
+    pub(crate) fn is_litter(&self, entry: &str, digest: Digest) -> bool {
+        self.litter.get(entry) == Some(&digest)
+    }
+
+    /// See [`crate::Kept::mark_noted`].
+    pub fn was_noted(&self) -> bool {
+        self.was_noted
+    }
+
     /// Whether it has ever had another copy, which may hold higher revisions.
     pub fn is_shared(&self) -> bool {
         self.is_shared
@@ -249,6 +267,9 @@ impl Holdings {
         match fact {
             Fact::Moving(ids) => (self.has_begun, self.moving) = (true, ids),
             Fact::Begun => (self.has_begun, self.moving) = (true, Vec::new()),
+            Fact::Litter(entry, digest) => drop(self.litter.insert(entry, digest)),
+            Fact::LostIncarnations(count) => self.lost_incarnations = count,
+            Fact::Noted => self.was_noted = true,
             Fact::Shared => self.is_shared = true,
             Fact::Accepted(id) => drop(self.accepted.insert(id)),
             Fact::Retired(id) => self.retire(id),
@@ -289,6 +310,15 @@ impl Holdings {
         facts.extend(self.has_begun.then_some(Fact::Begun));
         facts.extend((!self.moving.is_empty()).then(|| Fact::Moving(self.moving.clone())));
         facts.extend(self.is_shared.then_some(Fact::Shared));
+        facts.extend(self.was_noted.then_some(Fact::Noted));
+        facts.extend(
+            self.litter
+                .iter()
+                .map(|it| Fact::Litter(it.0.clone(), *it.1)),
+        );
+        facts.extend(
+            (self.lost_incarnations > 0).then_some(Fact::LostIncarnations(self.lost_incarnations)),
+        );
         for (file, retired) in &self.retired {
             for (version, was_accepted) in retired.in_order() {
                 let id = id_of(file, version);

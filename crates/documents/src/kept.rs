@@ -12,6 +12,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 
 use crate::holdings::Fact;
 use crate::layout::{self, BASES, INDEX, INDEX_FORMAT, KEPT, stored_name};
+use crate::name::{is_alike, most_bytes};
 use crate::{Conflict, Document, Holdings, Id, Name, Rules};
 
 const DRAFT: &str = "kept/draft";
@@ -130,9 +131,26 @@ impl Kept {
 
     /// Forgets a document, so that another can have its name. Its bytes go to `kept/replaced`.
     ///
-    /// This is for revision 0, with which two copies may have begun differently.
+    /// This is for revision 0, with which two copies may have begun differently. A plain file that an upgrade
+    /// left in the folder was meant to follow that one, so it goes there too.
     pub async fn set_aside(&self, id: Id) -> io::Result<()> {
-        self.change(|writer, disk| writer.set_aside(disk, vec![id]))
+        self.change(|writer, disk| {
+            let file = &id.name.file;
+            if !file.contains('/')
+                && let Some(bytes) = disk.read(file)?
+            {
+                let plain = Document::new(id.name.clone(), bytes, SystemTime::UNIX_EPOCH);
+                disk.rename(file, &format!("{REPLACED}/{}", stored_name(&plain)))?;
+            }
+            writer.set_aside(disk, vec![id])
+        })
+        .await
+    }
+
+    /// Records that this copy has had all that the registry noted, since it first kept documents. So a note
+    /// from before documents is an old one that a restore has brought back.
+    pub async fn mark_noted(&self) -> io::Result<()> {
+        self.change(|writer, disk| writer.record(disk, vec![Fact::Noted]))
             .await
     }
 
@@ -289,18 +307,30 @@ impl Writer {
         self.record(disk, ids.into_iter().map(Fact::Forgotten).collect())
     }
 
-    /// A file outside the folder may be shared with other areas, so it stays.
     pub fn finish_moving(&mut self, disk: &dyn Disk) -> io::Result<()> {
         if self.holdings.moving.is_empty() {
             return Ok(());
         }
-        for Id { name, digest } in &self.holdings.moving {
-            let is_same = |bytes: Vec<u8>| Digest::of(&bytes) == *digest;
-            if !name.file.contains('/') && disk.read(&name.file)?.is_some_and(is_same) {
-                disk.remove(&name.file)?;
+        let mut facts = Vec::new();
+        for id in &self.holdings.moving {
+            if remove_plain(disk, id)? {
+                facts.push(Fact::Litter(id.name.file.clone(), id.digest));
             }
         }
-        self.record(disk, vec![Fact::Begun])
+        // Such a one can't be meant as the input, which lay beside it. If it changes, it may be.
+        let files = Vec::from_iter(self.holdings.moving.iter().map(|it| &it.name.file));
+        let is_litter = |entry: &String| {
+            !files.contains(&entry)
+                && !entry.contains('@')
+                && files.iter().any(|it| is_alike(it, entry))
+        };
+        for entry in disk.list("")?.into_iter().filter(is_litter) {
+            let fits = disk.length(&entry)? <= Some(most_bytes(&entry) as u64);
+            let bytes = fits.then(|| disk.read(&entry).ok().flatten()).flatten();
+            facts.extend(bytes.map(|it| Fact::Litter(entry, Digest::of(&it))));
+        }
+        facts.push(Fact::Begun);
+        self.record(disk, facts)
     }
 
     pub fn record(&mut self, disk: &dyn Disk, facts: Vec<Fact>) -> io::Result<()> {
@@ -405,6 +435,20 @@ fn write(disk: &dyn Disk, folder: &str, document: &Document) -> io::Result<()> {
     }
     written?;
     disk.rename(DRAFT, &format!("{folder}/{}", stored_name(document)))
+}
+
+/// Removes a first document's plain file, if that still has its bytes. One outside the folder may be shared with
+/// other areas, so it stays. So does a link, whose file people may go on editing: it returns whether it is that.
+pub fn remove_plain(disk: &dyn Disk, Id { name, digest }: &Id) -> io::Result<bool> {
+    let is_same = |bytes: Vec<u8>| Digest::of(&bytes) == *digest;
+    if name.file.contains('/') || !disk.read(&name.file)?.is_some_and(is_same) {
+        return Ok(false);
+    }
+    // A listing has no links.
+    match disk.list("")?.contains(&name.file) {
+        true => disk.remove(&name.file).map(|()| false),
+        false => Ok(true),
+    }
 }
 
 /// Reads those of these plain files that exist, as revision 0. Each is as old as its file.

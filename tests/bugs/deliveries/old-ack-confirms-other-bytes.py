@@ -15,7 +15,8 @@ NAME = "outages@18.csv"
 
 
 def recipe(folder, text):
-    """Its two `put`s, its pause and its `get`. None is no answer."""
+    """Its `rm`, its two `put`s, its pause and its `get`. None is no answer."""
+    (folder / f"{NAME}.ack").unlink(missing_ok=True)
     (folder / NAME).write_text(text)
     (folder / f"{NAME}.ready").write_text("")
     time.sleep(10)

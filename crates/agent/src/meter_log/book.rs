@@ -28,6 +28,8 @@ pub struct Book {
     /// The hours whose files are out of date.
     pub unsaved: BTreeSet<Timestamp>,
     pub has_unsaved_repeats: bool,
+    /// The hours that the input folder's copy lacks some row of.
+    pub uncopied: BTreeSet<Timestamp>,
     /// Of every document so far.
     highest: Revision,
     held: Repeats,
@@ -47,6 +49,14 @@ pub struct Row {
     /// It goes with the row, so that sending it again, from any copy or old disk, undoes no correction.
     pub rank: Rank,
     pub stage: Stage,
+}
+
+impl Row {
+    /// Whether they differ at most in what has been sent.
+    pub fn says_as(&self, other: &Self) -> bool {
+        let said = |it: &Self| (it.exchange, it.rank, it.stage == Stage::Void);
+        said(self) == said(other)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -153,6 +163,26 @@ impl Book {
         self.highest = self.highest.max(revision);
         self.release_samples_under(taken);
         self.release_doubted();
+    }
+
+    /// Moves the rows of these dates, which fall, from the `file` into the book, if it has none near them.
+    pub fn fill_gaps(&mut self, revision: Revision, dates: &[Timestamp], file: &mut MeterRows) {
+        let Some((last, first)) = dates.first().zip(dates.last()) else {
+            return;
+        };
+        let [from, until] =
+            [(first, -PERIOD), (last, PERIOD)].map(|(at, by)| at.checked_add(by).unwrap_or(*at));
+        let rank = Rank::Numbered(revision);
+        let is_gap = self
+            .rows
+            .range(from..=until)
+            .all(|it| it.1.rank == rank && it.0 > last)
+            && self.held.rows.range(from..=until).next().is_none();
+        for at in dates.iter().filter(|_| is_gap) {
+            if let Some(exchange) = file.remove(at) {
+                self.take(*at, exchange, rank, Stage::New);
+            }
+        }
     }
 
     /// Returns the dates of the rows that are now due.
@@ -317,11 +347,16 @@ impl Book {
     }
 
     pub fn put(&mut self, at: Timestamp, row: Row) {
-        self.remove(at);
-        self.rows.insert(at, row);
+        if !self.rows.insert(at, row).is_some_and(|it| it.says_as(&row)) {
+            self.uncopied.insert(hour_of(at));
+        }
+        self.unsaved.insert(hour_of(at));
         self.highest = self.highest.max(row.rank.revision().unwrap_or_default());
         for (dates, stage) in self.unsent.iter_mut().zip([Stage::New, Stage::Repeated]) {
-            dates.extend((row.stage == stage).then_some(at));
+            _ = match row.stage == stage {
+                true => dates.insert(at),
+                false => dates.remove(&at),
+            };
         }
     }
 
@@ -329,6 +364,12 @@ impl Book {
         self.rows.remove(&at);
         self.unsent.iter_mut().for_each(|it| _ = it.remove(&at));
         self.unsaved.insert(hour_of(at));
+        self.uncopied.insert(hour_of(at));
+    }
+
+    pub fn hour(&self, hour: Timestamp) -> Stored {
+        let rows = (self.rows.range(hour..)).take_while(|it| hour_of(*it.0) == hour);
+        rows.map(|it| (*it.0, *it.1)).collect()
     }
 
     /// By date. Of too many, it takes the highest and latest, so that a correction waits for no backlog.
@@ -353,8 +394,7 @@ impl Book {
     /// The hours go first, since they have the repeats that have been released.
     pub fn take_unsaved(&mut self) -> Option<Unsaved> {
         if let Some(hour) = self.unsaved.pop_first() {
-            let rows = (self.rows.range(hour..)).take_while(|it| hour_of(*it.0) == hour);
-            return Some(Unsaved::Hour(hour, rows.map(|it| (*it.0, *it.1)).collect()));
+            return Some(Unsaved::Hour(hour, self.hour(hour)));
         }
         std::mem::take(&mut self.has_unsaved_repeats).then(|| Unsaved::Repeats(self.held.clone()))
     }

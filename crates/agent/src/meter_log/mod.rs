@@ -4,6 +4,7 @@
 //! Only [`MeterLog::save`] waits for the disk, so a slow one holds up no fallback.
 
 mod book;
+mod copy;
 mod earlier;
 mod history;
 
@@ -34,6 +35,9 @@ const KEPT: SignedDuration = SignedDuration::from_hours(8 * 24);
 /// The most rows in one call.
 pub const BATCH: usize = 2400;
 
+/// The most rows that are entered in one hold of the lock, which the area's other work needs too.
+const AT_ONCE: usize = 20_000;
+
 pub type MeterRows = BTreeMap<Timestamp, [f64; 2]>;
 
 pub struct MeterLog {
@@ -41,6 +45,7 @@ pub struct MeterLog {
     book: Mutex<Book>,
     /// Held while files are written.
     saving: Mutex<()>,
+    copying: Mutex<()>,
     changed: Notify,
     /// Changes when there may be more to send.
     due: watch::Sender<()>,
@@ -91,6 +96,7 @@ impl MeterLog {
             disk,
             book: book.into(),
             saving: Mutex::default(),
+            copying: Mutex::default(),
             changed: Notify::new(),
             due: watch::Sender::default(),
         }
@@ -100,6 +106,13 @@ impl MeterLog {
     pub fn add_document(&self, revision: Revision, rows: &MeterRows) {
         let mut rows = rows.clone();
         ledger::mark_whole_periods(&mut rows);
+        // Most of a long file fills gaps, and that part needs no other row of it.
+        let is_long = rows.len() > AT_ONCE;
+        let dates = Vec::from_iter(rows.keys().rev().skip(1).take_while(|_| is_long).copied());
+        for some in dates.chunks(AT_ONCE) {
+            self.edit(|book| book.fill_gaps(revision, some, &mut rows));
+            std::thread::yield_now();
+        }
         self.edit(|book| book.add_document(revision, &rows));
     }
 
@@ -175,6 +188,13 @@ impl MeterLog {
         let book = lock(&self.book);
         let due = |dates: &BTreeSet<_>| book.readings(dates.range(..=book.reached()), BATCH);
         (book.unsent.iter().map(due).find(|it| !it.is_empty())).unwrap_or_default()
+    }
+
+    /// The earliest that the registry lacks.
+    pub(super) fn oldest_batch(&self) -> Vec<MeterReading> {
+        let book = lock(&self.book);
+        let due = (book.unsent.iter()).flat_map(|it| it.range(..=book.reached()).take(BATCH));
+        book.readings(BTreeSet::from_iter(due).into_iter().take(BATCH), BATCH)
     }
 
     /// For a declaration: up to `most` earlier readings, and then its own, which gives its rank.

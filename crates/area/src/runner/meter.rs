@@ -47,6 +47,7 @@ impl StationRunner {
     /// A retired area may be turned away before it has looked in its folder.
     pub(crate) async fn send_last_readings(self: &Arc<Self>, client: &protocol::Client) {
         self.take_in().await;
+        while self.blocking(Self::judge_aside).await {}
         // Neither copy of a pair will be active again, and so judge them. The registry still does.
         if self.pair.is_some() {
             let all = self.kept.holdings();
@@ -54,6 +55,8 @@ impl StationRunner {
             undisputed.for_each(|it| self.log_meter(it));
         }
         self.meter_log.send_last(&self.area, client).await;
+        // A backlog may be beyond the area's allowance of writes, and the next start then goes on from here.
+        _ = tokio::time::timeout(TICK, self.on_disk(|it| it.meter_log.save())).await;
     }
 
     /// Gives the same answer until the reading changes. It blocks.

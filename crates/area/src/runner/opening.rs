@@ -148,7 +148,7 @@ impl StationRunner {
             note_requests: Default::default(),
             area: area.into(),
             config: config.clone(),
-            meter_log: Arc::new(MeterLog::open(around.disk.clone())),
+            meter_log: Arc::new(MeterLog::open(around.disk.clone()).with_copy(&**kept.disk())),
             around,
             intake: Intake::new(found.judge, found.first, kept.clone(), station.clone()),
             kept,

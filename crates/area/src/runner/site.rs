@@ -253,7 +253,10 @@ impl Site for StationRunner {
     }
 
     fn hear_inputs(&self, noted: &[u8]) {
-        let note = Note::decode(noted);
+        let mut note = Note::decode(noted);
+        if self.kept.holdings().was_noted() {
+            note.forget_earlier_release();
+        }
         self.has_homes.store(note.homes.is_some(), Relaxed);
         self.pool_place().inspect(|it| it.hear(note.homes.clone()));
         self.post.send(Event::Noted(note));

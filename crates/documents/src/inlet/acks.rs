@@ -61,7 +61,9 @@ impl Lanes {
 
 /// It appears whole.
 pub(super) fn write(disk: &dyn Disk, entry: &str, answer: &Answer) -> io::Result<()> {
-    let draft = format!("{}/{}{ACK}", crate::KEPT, Digest::of(entry.as_bytes()));
+    // Made beside it, it gets that folder's group, so its sender can read it.
+    let beside = &entry[..entry.rfind('/').map_or(0, |it| it + 1)];
+    let draft = format!("{beside}.{}.draft", Digest::of(entry.as_bytes()));
     disk.remove(&draft)?;
     disk.write(&draft, 0, format!("{answer}\n").as_bytes())?;
     disk.sync(&draft)?;

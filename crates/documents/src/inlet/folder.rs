@@ -38,6 +38,8 @@ pub(super) struct Folder {
     pub answering: BTreeSet<String>,
     /// Since when each marker has had no document, and its date, which shows if it is made again.
     lone_markers: BTreeMap<String, (Instant, Option<SystemTime>)>,
+    /// Since when each document has waited for a newer marker or the rest of its lot, and when it was written.
+    waiting: BTreeMap<String, (Instant, Option<SystemTime>)>,
     /// Entries that have markers, and couldn't be read at the last look, with the cause.
     pub unreadable: BTreeMap<String, String>,
     pub acks: Acks,
@@ -54,21 +56,22 @@ enum Marked {
     Missing(Option<SystemTime>),
     /// It came after its marker, so its writer may not have finished.
     Early,
+    /// It was written again at this time, under the marker of an earlier try.
+    Rewritten(Option<SystemTime>),
 }
 
-/// The folder's entries, and those that are revisions of the `nested` files in its subfolders. A folder
+/// The folder's entries, and the numbered ones in the subfolders that have the `nested` files. A folder
 /// outside it may be shared with other areas, so nothing is taken from there.
 fn list(disk: &dyn Disk, nested: &BTreeSet<String>) -> io::Result<Vec<String>> {
     let mut entries = disk.list("")?;
-    for file in nested.iter().filter(|it| !it.starts_with(['.', '/'])) {
-        let first = Name::new(file, crate::Revision::FIRST).to_string();
+    for file in nested
+        .iter()
+        .filter(|it| !it.starts_with(['.', '/']) && !it.contains("/../"))
+    {
         let (subfolder, _) = file.rsplit_once('/').unwrap_or_default();
-        let stem = &first[..=first.rfind('@').unwrap_or_default()];
         let all = disk.list(subfolder)?.into_iter();
-        entries.extend(
-            all.map(|it| format!("{subfolder}/{it}"))
-                .filter(|it| it.starts_with(stem)),
-        );
+        let numbered = all.filter(|it| it.contains('@') && !it.starts_with('.'));
+        entries.extend(numbered.map(|it| format!("{subfolder}/{it}")));
     }
     entries.sort();
     entries.dedup();
@@ -78,11 +81,11 @@ fn list(disk: &dyn Disk, nested: &BTreeSet<String>) -> io::Result<Vec<String>> {
 impl Inlet {
     /// Returns whether it has left some readings.
     pub(super) async fn take_folder(&self, folder: &mut Folder) -> io::Result<bool> {
-        let (is_first, began) = (folder.mended.is_none(), self.role.now());
+        let began = self.role.now();
         let is_due = folder.mended.is_none_or(|it| it.elapsed() >= MEND_EVERY);
         let holdings = self.kept.holdings();
         let nested = (holdings.files()).filter(|it| it.contains('/') && self.role.reads(it));
-        let nested = BTreeSet::from_iter(nested.map(String::from));
+        let nested = BTreeSet::from_iter(nested.map(String::from).chain(self.role.nested()));
         let is_flat = nested.is_empty();
         folder.quiet = None;
         let entries = offload(self.kept.disk(), move |disk| {
@@ -104,7 +107,7 @@ impl Inlet {
                 self.start(Errand::Serve(entry.clone()));
             }
         }
-        self.find_strays(folder, &entries, is_first, is_due).await?;
+        self.find_strays(folder, &entries, is_due).await?;
         if is_due {
             self.tend_acks(folder, &entries).await?;
             mended?;
@@ -121,6 +124,7 @@ impl Inlet {
         let marked = marked.filter(|it| !it.starts_with('.') && !folder.answering.contains(*it));
         let marked = BTreeSet::from_iter(marked);
         folder.lone_markers.retain(|it, _| marked.contains(&**it));
+        folder.waiting.retain(|it, _| marked.contains(&**it));
         folder.unreadable.clear();
         let (rules, before) = (self.kept.rules(), self.kept.holdings());
         let (mut readings, mut others) = (Vec::new(), Vec::new());
@@ -166,6 +170,7 @@ impl Inlet {
                 Marked::Missing(dated) => {
                     self.await_document(folder, entries, entry, dated).await?
                 }
+                Marked::Rewritten(at) => self.await_marker(folder, entries, entry, at).await?,
                 Marked::Early => {
                     let cause = format!(
                         "{entry}: its marker came first, so now it has no marker. If it is whole, make that again"
@@ -184,7 +189,7 @@ impl Inlet {
         let (whole, waiting) = self.kept.rules().gather(before, ready);
         self.keep_ready(folder, whole).await?;
         for (entry, lacking) in waiting {
-            let since = folder.lone_markers.entry(entry.clone());
+            let since = folder.waiting.entry(entry.clone());
             if since.or_insert((Instant::now(), None)).0.elapsed() >= MARKER_PATIENCE {
                 let cause = format!(
                     "{entry}: it was delivered together with {lacking}, which is not ready. Deliver them again, or remove them"
@@ -243,6 +248,29 @@ impl Inlet {
         }
     }
 
+    async fn await_marker(
+        &self,
+        folder: &mut Folder,
+        entries: &[String],
+        entry: String,
+        written: Option<SystemTime>,
+    ) -> io::Result<()> {
+        let seen = folder
+            .waiting
+            .entry(entry.clone())
+            .or_insert((Instant::now(), written));
+        if seen.1 != written {
+            *seen = (Instant::now(), written);
+        }
+        if seen.0.elapsed() < MARKER_PATIENCE {
+            return Ok(());
+        }
+        let cause = format!(
+            "{entry}: it was written after its marker, so it may have been cut short. If it is whole, make that again"
+        );
+        self.put_off(folder, entries, entry, cause).await
+    }
+
     async fn remove_marker(&self, entry: String) -> io::Result<()> {
         offload(self.kept.disk(), move |disk| {
             disk.remove(&format!("{entry}{MARKER}"))
@@ -279,7 +307,8 @@ impl Inlet {
         if ready.is_empty() {
             return Ok(());
         }
-        let turn = self.turn.lock().await;
+        let files = Vec::from_iter(ready.iter().map(|it| &*it.document.id.name.file));
+        let turn = self.turn_for(&files).await;
         let holdings = self.received().await;
         let mut refused = Vec::new();
         while let Some((one, answer)) = (ready.iter())
@@ -342,13 +371,16 @@ fn read(
             return Ok(Marked::Unfit(cause));
         }
         let arrived = marked.map_or(now, |it| it.max(looked.unwrap_or(it)).min(now));
-        let document = disk.read(entry)?.map(|it| Document::new(name, it, arrived));
-        let ready = document
-            .map(|it| Ready::read(disk, entry, it))
-            .transpose()?;
+        let written = disk.changed(entry)?;
+        let Some(document) = disk.read(entry)?.map(|it| Document::new(name, it, arrived)) else {
+            return Ok(Marked::Missing(marked));
+        };
+        let ready = Ready::read(disk, entry, document, written)?;
         // The answer to an earlier try must not pass for this one's.
-        _ = disk.remove(&format!("{entry}{ACK}"));
-        io::Result::Ok(ready.map_or(Marked::Missing(marked), Marked::Ready))
+        if ready.is_some() {
+            _ = disk.remove(&format!("{entry}{ACK}"));
+        }
+        io::Result::Ok(ready.map_or(Marked::Rewritten(written), Marked::Ready))
     };
     read().unwrap_or_else(|error| Marked::Unreadable(format!("{entry}: it can't be read: {error}")))
 }

@@ -20,7 +20,7 @@ use ledger::Revision;
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::sleep;
 
-use crate::{Answer, Conflict, Document, Holdings, Id, Kept, Sent};
+use crate::{Answer, Conflict, Document, Id, Kept, Numbering, Sent};
 pub use strays::Stray;
 
 const POLL: Duration = Duration::from_millis(100);
@@ -42,6 +42,11 @@ pub trait Role: Send + Sync + 'static {
         Ok(())
     }
 
+    /// The files in subfolders that are inputs, or may be about to be.
+    fn nested(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Learns what has been delivered elsewhere, before sent files are numbered and judged.
     fn catch_up(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {})
@@ -61,41 +66,19 @@ pub trait Role: Send + Sync + 'static {
     }
 
     /// Judges new documents that were sent together, before they are kept. An error keeps none.
-    /// Calls don't overlap.
+    /// Calls don't overlap, but for one that has only readings.
     fn vet<'a>(&'a self, documents: &'a [Document]) -> BoxFuture<'a, Result<(), Answer>>;
+
+    /// The same for one that a feed sent under a plain name, and that may so be a late retry.
+    fn vet_plain<'a>(&'a self, _document: &'a Document) -> BoxFuture<'a, Result<(), Answer>> {
+        Box::pin(async { Ok(()) })
+    }
 
     /// What has come of a document that is kept or retired. It waits a few seconds at most.
     fn answer<'a>(&'a self, id: &'a Id) -> BoxFuture<'a, Answer>;
 
     /// Is given a plain file that was dropped, since its sender had hung up. It must not block.
     fn salvage(&self, _file: &str, _bytes: &Arc<[u8]>) {}
-}
-
-/// What a copy knows beyond its own documents.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Numbering {
-    /// Each has its own range of amendments. So two copies never give one number, and a successor's
-    /// are above those that its predecessor gave out of touch.
-    pub incarnation: u64,
-    /// The highest revision of the file that is known to exist elsewhere.
-    pub above: Revision,
-}
-
-impl Numbering {
-    const AMENDMENTS: u64 = 1_000_000_000;
-
-    /// Whether a receiver chose this revision, at an incarnation of 1 or more.
-    pub fn gave(revision: Revision) -> bool {
-        revision.amendment > Self::AMENDMENTS
-    }
-
-    /// The revision of a file's next plain name. It is below its feed's next number.
-    pub fn next(self, holdings: &Holdings, file: &str) -> Revision {
-        let mut last = holdings.highest(file).unwrap_or_default().max(self.above);
-        let floor = self.incarnation.saturating_mul(Self::AMENDMENTS);
-        last.amendment = last.amendment.max(floor);
-        last.amended()
-    }
 }
 
 /// What needs a person.
@@ -109,6 +92,8 @@ pub struct Troubles {
     pub unsaved: Vec<Document>,
     /// Why the last try to save those failed.
     pub unsaved_cause: Option<String>,
+    /// Whether the `strays` include plain files, which they do once the first start is over.
+    pub has_plain_files: bool,
     /// Why documents in the folder may be going unread.
     pub fault: Option<String>,
 }
@@ -124,8 +109,9 @@ enum Errand {
 pub struct Inlet {
     kept: Arc<Kept>,
     role: Arc<dyn Role>,
-    /// Held from the check of a document's name until it is kept, or the disk proves slow.
-    turn: Mutex<()>,
+    /// Held from the check of a document's name until it is kept, or the disk proves slow. Readings have
+    /// their own.
+    turns: [Mutex<()>; 2],
     folder: Mutex<folder::Folder>,
     errands: mpsc::UnboundedSender<Errand>,
     waiting_errands: Mutex<mpsc::UnboundedReceiver<Errand>>,
@@ -144,7 +130,7 @@ impl Inlet {
         let inlet = Self {
             kept,
             role,
-            turn: Mutex::default(),
+            turns: Default::default(),
             folder: Mutex::default(),
             errands,
             waiting_errands: waiting_errands.into(),

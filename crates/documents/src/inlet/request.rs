@@ -6,11 +6,12 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use disk::{Disk, Format, offload};
 
 use super::Inlet;
+use super::sending::Sender;
 use crate::{ACK, Answer};
 
 const PREFIX: &str = ".deliver-";
@@ -49,7 +50,8 @@ impl<'a> Request<'a> {
         Ok(Self { disk, entry })
     }
 
-    /// Each file's name as it was kept, with its answer, once there are any.
+    /// Each file's name as it was kept, with its answer, once there are any. A request that couldn't be
+    /// read has one answer, with no name.
     pub fn answers(&self) -> io::Result<Option<Vec<(String, Answer)>>> {
         let path = format!("{}{ACK}", self.entry);
         let answers = ANSWERS.load(self.disk, &path)?;
@@ -61,20 +63,29 @@ impl<'a> Request<'a> {
 
     /// Takes it back, unless the process has taken it.
     pub fn withdraw(&self) -> io::Result<bool> {
-        Ok(take(self.disk, &self.entry)?.is_some())
+        let taken = take(self.disk, &self.entry)?;
+        taken.iter().try_for_each(|it| self.disk.remove(it))?;
+        Ok(taken.is_some())
     }
 }
 
-/// Gives its bytes and its date, or `None` if the other end was first.
-fn take(disk: &dyn Disk, entry: &str) -> io::Result<Option<(Vec<u8>, Option<SystemTime>)>> {
+/// Gives its new name, or `None` if the other end was first.
+fn take(disk: &dyn Disk, entry: &str) -> io::Result<Option<String>> {
     let taken = format!("{entry}{TAKEN}");
     match disk.rename(entry, &taken) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        renamed => renamed?,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        renamed => renamed.map(|()| Some(taken)),
     }
-    let (bytes, left) = (disk.read(&taken), disk.modified(&taken));
-    disk.remove(&taken)?;
-    Ok(bytes?.zip(Some(left?)))
+}
+
+/// Its files, unless they have waited too long.
+fn open(disk: &dyn Disk, taken: &str) -> io::Result<Files> {
+    let (files, left) = (REQUEST.load(disk, taken), disk.modified(taken));
+    disk.remove(taken)?;
+    match left?.and_then(|it| it.elapsed().ok()) > Some(ABANDONED) {
+        true => Err(io::Error::other("it waited too long")),
+        false => files?.ok_or(io::ErrorKind::NotFound.into()),
+    }
 }
 
 impl Inlet {
@@ -88,16 +99,15 @@ impl Inlet {
 
     async fn try_to_serve(&self, entry: String) -> io::Result<()> {
         let (disk, own) = (self.kept.disk(), entry.clone());
-        let Some((bytes, left)) = offload(disk, move |disk| take(disk, &own)).await? else {
+        let Some(taken) = offload(disk, move |disk| take(disk, &own)).await? else {
             return Ok(());
         };
-        let files: Files = REQUEST.decode(&entry, &bytes)?;
-        let answers = match left.and_then(|it| it.elapsed().ok()) > Some(ABANDONED) {
-            true => {
-                let late = Answer::Unsaved("it waited too long, so send it again".into());
-                files.into_iter().map(|it| (it.0, late.clone())).collect()
+        let answers = match offload(disk, move |disk| open(disk, &taken)).await {
+            Ok(files) => self.send_named(files, Sender::Hand).await,
+            Err(error) => {
+                let cause = format!("its process can't use the request, so send it again: {error}");
+                vec![(String::new(), Answer::Unsaved(cause))]
             }
-            false => self.send_named(files, None).await,
         };
         offload(disk, move |disk| {
             ANSWERS.save(disk, &format!("{entry}{ACK}"), &answers)

@@ -20,6 +20,15 @@ const SAVING_CONFLICT: Duration = Duration::from_secs(1);
 
 type Parsed = (Sent, Arc<[u8]>);
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Sender<'a> {
+    Feed,
+    /// With the numbers that it was given for its plain files.
+    Relay(&'a [Name]),
+    /// A person, whose plain file is no late retry.
+    Hand,
+}
+
 /// Plain files that go to [`super::Role::salvage`] if their call is dropped.
 struct Abandoned<'a> {
     inlet: &'a Inlet,
@@ -39,14 +48,16 @@ impl Drop for Abandoned<'_> {
 impl Inlet {
     /// Takes all of these files or none, and gives an answer for each. A name may be plain.
     pub async fn send(&self, files: Vec<(String, Arc<[u8]>)>) -> Vec<Answer> {
-        let answered = self.send_named(files, None).await;
+        let answered = self.send_named(files, Sender::Feed).await;
         answered.into_iter().map(|it| it.1).collect()
     }
 
     /// What the plain ones among these names would now be numbered as. It reserves nothing.
     pub async fn number(&self, names: &[String]) -> Result<Vec<Name>, Answer> {
         self.role.catch_up().await;
-        let _turn = self.turn.lock().await;
+        let _turn = self
+            .turn_for(&Vec::from_iter(names.iter().map(|it| &**it)))
+            .await;
         let holdings = self.received().await;
         let plain = names.iter().filter_map(|it| match self.parse_name(it) {
             Ok(Sent::Plain(file)) => Some(self.next_name(&holdings, &file)),
@@ -58,7 +69,7 @@ impl Inlet {
     /// As [`Self::send`], for a relay that may give up while its request is still on the way. If a plain file's
     /// [number](Self::number) has been passed since, nothing is taken, and the answer is [`Answer::Elsewhere`].
     pub async fn send_as(&self, files: Vec<(String, Arc<[u8]>)>, numbers: &[Name]) -> Vec<Answer> {
-        let answered = self.send_named(files, Some(numbers)).await;
+        let answered = self.send_named(files, Sender::Relay(numbers)).await;
         answered.into_iter().map(|it| it.1).collect()
     }
 
@@ -71,11 +82,11 @@ impl Inlet {
     pub(super) async fn send_named(
         &self,
         files: Vec<(String, Arc<[u8]>)>,
-        numbers: Option<&[Name]>,
+        sender: Sender<'_>,
     ) -> Vec<(String, Answer)> {
         let admitted = tokio::select! {
             biased;
-            admitted = self.admit(&files, numbers) => admitted,
+            admitted = self.admit(&files, sender) => admitted,
             () = wait_awake(WRITE_PATIENCE) => Err(unsaved("the disk doesn't answer")),
         };
         let answer = async |Document { id, .. }| {
@@ -96,7 +107,7 @@ impl Inlet {
     async fn admit(
         &self,
         files: &[(String, Arc<[u8]>)],
-        numbers: Option<&[Name]>,
+        sender: Sender<'_>,
     ) -> Result<Vec<Document>, Answer> {
         let files = self.parse(files).map_err(Answer::Invalid)?;
         let mut abandoned = Abandoned {
@@ -104,7 +115,9 @@ impl Inlet {
             files: &files,
         };
         self.role.catch_up().await;
-        let turn = self.turn.lock().await;
+        let turn = self
+            .turn_for(&Vec::from_iter(files.iter().map(|it| it.0.file())))
+            .await;
         if files.iter().any(|it| matches!(it.0, Sent::Plain(_))) {
             // A sender that gave up may since have sent a newer file, which this would be numbered
             // above. The server drops this call once it sees that.
@@ -118,7 +131,7 @@ impl Inlet {
                 Sent::Numbered(name) => name.clone(),
                 Sent::Plain(file) => {
                     let name = self.next_name(&holdings, file)?;
-                    if numbers.is_some_and(|it| !it.contains(&name)) {
+                    if matches!(sender, Sender::Relay(numbers) if !numbers.contains(&name)) {
                         let cause = format!("{file}: another of that name came first");
                         return Err(Answer::Elsewhere(cause));
                     }
@@ -139,6 +152,11 @@ impl Inlet {
                 let is_named = |it: &&Document| answer.text().starts_with(&it.id.name.to_string());
                 self.note_answer(&new.iter().find(is_named).unwrap_or(first).id.name, answer);
             })?;
+        }
+        for (document, (name, _)) in documents.iter().zip(&files) {
+            if matches!(name, Sent::Plain(_)) && sender != Sender::Hand {
+                self.role.vet_plain(document).await?;
+            }
         }
         self.expect(&new);
         let kept = self.keep_in_turn(documents.clone(), turn).await;

@@ -3,7 +3,7 @@
 //! Passing over one in silence could leave an outage unknown, so each counts as an invalid file for
 //! as long as it lies there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::{Duration, SystemTime};
 
@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::Inlet;
 use super::folder::Folder;
+use crate::holdings::Fact;
 use crate::name::{loose_stem, most_bytes, split_revision};
 use crate::{ACK, Holdings, Id, MARKER, Name};
 
@@ -35,6 +36,8 @@ pub(super) struct Strays {
     seen: BTreeMap<String, Seen>,
     /// Why some were turned away, though they had markers.
     causes: BTreeMap<String, String>,
+    /// Those of the `seen` that [`Holdings::is_litter`].
+    litter: BTreeSet<String>,
 }
 
 /// A file's length and date only tell when to read it again.
@@ -49,7 +52,7 @@ struct Seen {
 
 impl Strays {
     pub fn is_empty(&self) -> bool {
-        self.seen.is_empty()
+        self.seen.keys().all(|it| self.litter.contains(it))
     }
 
     pub fn explain(&mut self, entry: &str, cause: &str) {
@@ -59,8 +62,8 @@ impl Strays {
 
 pub(super) fn plain_cause(file: &str) -> String {
     format!(
-        "{file}: a plain name in the folder is not taken after the first start. Run `flexgate \
-         deliver FOLDER/{file}`, or remove it. A feed must number its files, or send them by PUT"
+        "{file}: a plain name in the folder is not taken after the first start. If it is whole and up to \
+         date, run `flexgate deliver FOLDER/{file}`. Otherwise remove it. A feed must number its files, or send them by PUT"
     )
 }
 
@@ -69,10 +72,11 @@ impl Inlet {
         &self,
         folder: &mut Folder,
         entries: &[String],
-        is_first: bool,
         is_thorough: bool,
     ) -> io::Result<()> {
         let holdings = self.kept.holdings();
+        let is_first = !self.troubles.borrow().has_plain_files;
+        let is_thorough = is_thorough || is_first;
         let is_marked = |entry: &str| entries.binary_search(&format!("{entry}{MARKER}")).is_ok();
         let mut meant = BTreeMap::new();
         for entry in entries
@@ -85,7 +89,11 @@ impl Inlet {
             }
         }
         // A listing has no links, and nothing in other folders.
-        let Strays { seen, causes } = &mut folder.strays;
+        let Strays {
+            seen,
+            causes,
+            litter,
+        } = &mut folder.strays;
         for file in (holdings.files()).filter(|it| is_thorough || seen.contains_key(*it)) {
             if holdings.has_begun() && self.role.reads(file) && !is_marked(file) {
                 meant.insert(file.into(), file.into());
@@ -101,8 +109,17 @@ impl Inlet {
                 offload(self.kept.disk(), look).await?
             }
         };
+        let is_litter = |it: &(&String, &Seen)| {
+            it.1.digest
+                .is_some_and(|digest| holdings.is_litter(it.0, digest))
+        };
+        *litter = seen
+            .iter()
+            .filter(is_litter)
+            .map(|it| it.0.clone())
+            .collect();
         let (mut strays, mut copies) = (Vec::new(), Vec::new());
-        for (entry, seen) in &*seen {
+        for (entry, seen) in seen.iter().filter(|it| !litter.contains(it.0)) {
             match judge(entry, &meant[entry], seen, causes.get(entry), &holdings) {
                 Verdict::Stray(stray) => strays.push(stray),
                 Verdict::Copy(digest) => copies.push((entry.clone(), digest)),
@@ -117,9 +134,20 @@ impl Inlet {
             }));
         }
         strays.extend(holdings.lost().map(lost));
-        (self.troubles)
-            .send_if_modified(|it| std::mem::replace(&mut it.strays, strays) != it.strays);
+        self.troubles.send_if_modified(|it| {
+            let had_plain_files = std::mem::replace(&mut it.has_plain_files, holdings.has_begun());
+            std::mem::replace(&mut it.strays, strays) != it.strays
+                || had_plain_files != it.has_plain_files
+        });
         for (entry, digest) in copies {
+            // A link stays, so that the next change of its file is seen too.
+            if entries.binary_search(&entry).is_err() {
+                let settled = vec![Fact::Litter(entry, digest)];
+                self.kept
+                    .change(|it, disk| it.record(disk, settled))
+                    .await?;
+                continue;
+            }
             let remove = move |disk: &dyn Disk| match disk.read(&entry)? {
                 Some(bytes) if Digest::of(&bytes) == digest => disk.remove(&entry),
                 _ => Ok(()),

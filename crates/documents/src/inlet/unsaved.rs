@@ -19,7 +19,22 @@ const TRY_AGAIN: Duration = Duration::from_secs(1);
 /// Of each file. The senders of lower ones have been told to send them again.
 const MOST: usize = 8;
 
+type Turn<'a> = Vec<MutexGuard<'a, ()>>;
+
 impl Inlet {
+    pub(super) async fn turn_for(&self, files: &[&str]) -> Turn<'_> {
+        let mut held = Vec::new();
+        for (turn, is_reading) in self.turns.iter().zip([true, false]) {
+            if files
+                .iter()
+                .any(|it| self.kept.rules().is_reading(it) == is_reading)
+            {
+                held.push(turn.lock().await);
+            }
+        }
+        held
+    }
+
     /// What a new document comes after. It waits a moment for a change that is under way.
     pub(super) async fn received(&self) -> Holdings {
         _ = timeout(OVERDUE, self.kept.settled()).await;
@@ -37,7 +52,7 @@ impl Inlet {
     pub(super) async fn keep_in_turn(
         &self,
         documents: Vec<Document>,
-        turn: MutexGuard<'_, ()>,
+        turn: Turn<'_>,
     ) -> io::Result<()> {
         let mut keep = std::pin::pin!(self.kept.keep(documents));
         let kept = timeout(OVERDUE, &mut keep).await;

@@ -268,3 +268,57 @@ async fn a_marker_with_no_document_is_refused_and_vouches_for_no_later_upload() 
     assert_eq!(held(&rig.kept)[1], "outages@1.csv=whole");
     assert!(rig.strays().is_empty() && rig.ack("outages@1.csv").starts_with("200"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_list_is_answered_before_a_backlog_and_each_reading_once_in_order() {
+    let rig = Rig::new().await;
+    (1..=600).for_each(|it| rig.drop_in(&format!("meter@{it}.csv"), "x"));
+    rig.drop_in("outages@1.csv", "x");
+    wait(60.0).await;
+    let asked = rig.role.asked.lock().unwrap().clone();
+    assert_eq!(asked[0].name.file, "outages.csv");
+    assert!(
+        asked[1..]
+            .iter()
+            .map(|it| it.name.revision.number)
+            .eq(1..=600)
+    );
+}
+
+#[tokio::test]
+async fn a_retry_that_is_under_way_is_not_taken_under_the_first_trys_marker() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name| folder.path().join(name);
+    let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
+    drop_in(&*disk, "outages@1.csv", "whole");
+    let changed = |name| disk::Disk::changed(&*disk, name).unwrap();
+    while changed("outages@1.csv") <= changed("outages@1.csv.ready") {
+        fs::write(path("outages@1.csv"), "who").unwrap();
+    }
+    let rig = Rig::on(disk.clone()).await;
+    rig.inlet.look().await;
+    assert_eq!(held(&rig.kept), [""; 0]);
+    // As `put -p` does, it keeps the date of the sender's own marker.
+    fs::write(path("outages@1.csv"), "whole").unwrap();
+    let marker = fs::File::create(path("outages@1.csv.ready")).unwrap();
+    marker.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    rig.inlet.look().await;
+    assert_eq!(held(&rig.kept), ["outages@1.csv=whole"]);
+}
+
+#[tokio::test]
+async fn a_first_file_that_is_a_link_stays_and_is_refused_once_it_changes() {
+    let folder = tempfile::tempdir().unwrap();
+    let list = folder.path().join(".elsewhere");
+    fs::write(&list, "first").unwrap();
+    std::os::unix::fs::symlink(&list, folder.path().join("outages.csv")).unwrap();
+    let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
+    let first = vec![document("outages@0.csv", "first")];
+    Rig::on(disk.clone()).await.kept.begin(first).await.unwrap();
+    for (text, strays) in [("first", 0), ("edited", 1)] {
+        fs::write(&list, text).unwrap();
+        let rig = Rig::on(disk.clone()).await;
+        rig.inlet.look().await;
+        assert_eq!(rig.strays().len(), strays);
+    }
+}

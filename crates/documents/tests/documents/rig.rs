@@ -39,6 +39,8 @@ pub fn held(kept: &Kept) -> Vec<String> {
 pub struct Lenient {
     kept: Arc<Kept>,
     pub is_cut_off: AtomicBool,
+    /// The documents that it was asked about, in order.
+    pub asked: Mutex<Vec<Id>>,
     pub numbering: Mutex<Result<Numbering, Answer>>,
     pub salvaged: Mutex<Vec<String>>,
 }
@@ -63,6 +65,7 @@ impl Role for Lenient {
 
     fn answer<'a>(&'a self, id: &'a Id) -> BoxFuture<'a, Answer> {
         Box::pin(async {
+            self.asked.lock().unwrap().push(id.clone());
             let holdings = self.kept.holdings();
             if !holdings.is_accepted(id) && holdings.get(id).is_some_and(|it| *it.bytes == *b"bad")
             {
@@ -104,6 +107,7 @@ impl Rig {
         let role = Arc::new(Lenient {
             kept: kept.clone(),
             is_cut_off: false.into(),
+            asked: Mutex::default(),
             numbering: Ok(Numbering::default()).into(),
             salvaged: Mutex::default(),
         });

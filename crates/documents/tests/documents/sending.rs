@@ -139,3 +139,47 @@ async fn the_api_keeps_only_whole_documents_of_a_lawful_size() {
     }
     assert_eq!(held(&rig.kept), ["meter@2.csv=rows"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_successors_plain_files_are_above_its_predecessors_after_a_restore() {
+    let next = |kept: &flexgate_documents::Kept, incarnation| {
+        let above = Revision::FIRST;
+        Numbering { incarnation, above }.next(&kept.holdings(), "outages.csv")
+    };
+    for incarnation in 1..10 {
+        let [old, new] = crate::exchange::pair().await;
+        let before = crate::rig::document("outages@0.7000000001.csv", "x");
+        old.keep(vec![before]).await.unwrap();
+        old.outrun(incarnation).await.unwrap();
+        crate::exchange::tell(&old, &new, false).await;
+        new.outrun(incarnation + 1).await.unwrap();
+        let [old, new] = [next(&old, incarnation), next(&new, incarnation + 1)];
+        assert!(old.amendment + 1000 < new.amendment, "{old} {new}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_document_that_the_disk_refuses_is_shown_to_the_role_and_saved_later() {
+    let disk = Arc::new(disk::SimulatedDisk::new(1));
+    let rig = Rig::on(disk.clone()).await;
+    disk.set_capacity(Some(0));
+    for text in ["a", "b"] {
+        assert_eq!(rig.send("outages.csv", text).await.code(), 503);
+    }
+    wait(2.0).await;
+    let troubles = rig.inlet.troubles().borrow().clone();
+    assert!(troubles.unsaved.len() == 2 && troubles.unsaved_cause.is_some());
+    disk.set_capacity(None);
+    wait(2.0).await;
+    assert_eq!(held(&rig.kept), ["outages@0.1.csv=a", "outages@0.2.csv=b"]);
+    assert_eq!(*rig.inlet.troubles().borrow(), Default::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_cannot_be_read_is_answered() {
+    let rig = Rig::new().await;
+    let request = Request::leave(&*rig.disk, &files(&[("meter.csv", "a")])).unwrap();
+    rig.write(&rig.entries()[0], "damaged");
+    wait(1.0).await;
+    assert_eq!(request.answers().unwrap().unwrap()[0].1.code(), 503);
+}

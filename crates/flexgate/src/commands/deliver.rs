@@ -28,6 +28,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let folder = args.folder()?;
     ensure!(folder.is_dir(), "{} is not a folder", folder.display());
+    // The process may run as another user. The folder's own mode keeps everybody else out.
+    rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o022));
     let disk = RealDisk::open(&folder)?;
     let holdings = Holdings::read(&disk)?;
     let read = |path: &PathBuf| {
@@ -41,6 +43,7 @@ pub fn run(args: Args) -> Result<()> {
         if !matches!(answer, Answer::Accepted | Answer::Pending(_)) {
             refused += 1;
         } else if lies_in(path, &folder)
+            && !path.is_symlink()
             && !(path.ends_with(name) && is_marked(path))
             && fs::read(path).is_ok_and(|it| *it == **bytes)
         {

@@ -32,6 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .warnings
             .push(Problem::new("profiles.csv", "", cause));
     }
+    (survey.warnings).extend(station::inputs::namesakes(&args.area)?);
     print!("{survey}");
     Ok(())
 }

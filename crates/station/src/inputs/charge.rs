@@ -111,11 +111,12 @@ pub struct Charges {
 }
 
 impl Charges {
-    /// Judges the new documents, and gives what stands then.
+    /// Judges the new documents, and gives what stands then. Some may have been read `elsewhere`.
     pub(super) fn update(
         self: &Arc<Self>,
         review_list: &mut ReviewList,
         inputs: &Inputs,
+        elsewhere: Option<Arc<Self>>,
     ) -> Arc<Self> {
         let has_stores = Arc::ptr_eq(&self.stores.devices, &inputs.area.devices);
         let stores = match has_stores {
@@ -128,11 +129,15 @@ impl Charges {
         let mut is_news = !has_stores || past == Some(true) || future == Some(false);
         is_news |= self.cycle != review_list.arrivals.known.cycle;
         let mut known = BTreeMap::from_iter(self.documents.iter().map(|it| (&it.id, it)));
+        let elsewhere = elsewhere.filter(|it| Arc::ptr_eq(&it.stores.devices, &stores.devices));
+        let read = elsewhere.iter().flat_map(|it| &it.documents);
+        let read = BTreeMap::from_iter(read.map(|it| (&it.id, it)));
         let mut documents = Vec::new();
         for document in review_list.accepted(CHARGE) {
             let same = known.remove(&document.id);
             let same = same.filter(|it| has_stores && it.sighting.delivered == document.arrived);
             is_news |= same.is_none();
+            let same = same.or(read.get(&document.id).copied());
             documents.push(same.cloned().unwrap_or_else(|| {
                 let rows = Rows::parse(&document.bytes, &stores);
                 // New devices may have put most of them out of range.

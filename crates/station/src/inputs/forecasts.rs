@@ -6,15 +6,17 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
-use documents::{Document, File, Id, Revision, Snapshot};
+use documents::{Document, File, Id, Snapshot};
 use grid::table::Cell;
-use grid::{AreaFiles, Forecast, PERIOD};
+use grid::{Forecast, PERIOD};
 use jiff::Timestamp;
 
+use super::figures::Figures;
 use super::model::Reader;
-use super::review_list::{ReviewList, Verdict, revision};
+use super::review_list::{ReviewList, Verdict};
+use super::scales::Scales;
 use super::{FORECAST, Inputs, succession, table};
 
 /// The periods that are kept before a cycle's first.
@@ -25,7 +27,9 @@ pub const KEPT_BEFORE: i32 = 12;
 pub struct Issue {
     pub id: Id,
     pub rows: Arc<Forecast>,
-    /// Whether it and every higher one came after the model, so that it can't be in an older one's units.
+    /// Those that it was written for, if that is known.
+    pub figures: Option<Figures>,
+    /// Whether they are the ones in force.
     pub is_for_model: bool,
 }
 
@@ -109,18 +113,16 @@ impl Forecasts {
     }
 
     /// In rising revision.
-    pub fn issues(&self, review_list: &ReviewList, inputs: Option<&Inputs>) -> Vec<Issue> {
-        let network = inputs.map(|it| &*it.network_file);
-        let model = [AreaFiles::SETTINGS, AreaFiles::DEVICES].into_iter();
-        let model = model
-            .chain(network)
-            .filter_map(|it| review_list.highest(it));
-        let model = model.filter(|it| revision(it) != Revision::FIRST);
-        let modelled = model.map(|it| it.arrived).max().unwrap_or(UNIX_EPOCH);
+    pub fn issues(
+        &self,
+        review_list: &ReviewList,
+        set: &Snapshot<Inputs>,
+        scales: &mut Scales,
+    ) -> Vec<Issue> {
+        scales.follow(review_list, set);
         let cycle = review_list.arrivals.known.cycle;
         let from = cycle.map_or(Timestamp::MIN, |it| it.0 - PERIOD * KEPT_BEFORE);
         let (mut issues, mut higher) = (Vec::new(), Vec::new());
-        let mut earliest = None::<SystemTime>;
         for document in review_list.of(FORECAST).rev() {
             let Some(rows) = self.0.get(&document.id) else {
                 continue;
@@ -130,13 +132,14 @@ impl Forecasts {
             let is_needed = !are_covered(own.start.max(from)..own.end, &higher)
                 && document.arrived > UNIX_EPOCH;
             if issues.is_empty() || is_needed {
-                let came = earliest.map_or(document.arrived, |it| it.min(document.arrived));
+                let figures = scales.of(document, review_list, set);
+                let present = set.value.as_ref().ok().map(|it| it.figures.digest);
                 issues.push(Issue {
                     id: document.id.clone(),
                     rows: rows.clone(),
-                    is_for_model: came >= modelled,
+                    is_for_model: figures.as_ref().map(|it| it.digest) == present,
+                    figures,
                 });
-                earliest = Some(came);
                 higher.push(own);
             }
         }

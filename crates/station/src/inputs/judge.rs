@@ -11,11 +11,12 @@ use super::forecasts::{self, Forecasts, Issue};
 use super::meter::Meter;
 use super::model::Reader;
 use super::review_list::{First, ReviewList, Verdict, revision};
+use super::scales::Scales;
 use super::ties::Switches;
 use super::whole::Whole;
 use super::{
     AGEING, CHARGE, Current, FIXED_NAMES, FORECAST, Horizon, InForce, Inputs, LISTS, METER,
-    TIE_SWITCHES, Used, succession,
+    TIE_SWITCHES, Used, heavy, succession, unread,
 };
 use crate::clock::{Now, Sighting};
 
@@ -59,6 +60,7 @@ pub struct Judge {
     first: Option<First>,
     whole: Whole,
     forecasts: Forecasts,
+    scales: Scales,
     /// The inputs with a lengthened forecast, and the model and the issues that they were made from.
     lengthened: Option<(Arc<Inputs>, Vec<Id>, Snapshot<Inputs>)>,
     meter: Meter,
@@ -66,6 +68,14 @@ pub struct Judge {
     switches: Switches,
     current: Option<Current>,
     spent: Vec<Id>,
+    /// The networks that the settings don't name, with the cause of each that counts as refused by now.
+    unread: BTreeMap<Id, Option<String>>,
+    /// While this is set, large documents rest unless they are among these.
+    awake: Option<Vec<Document>>,
+    /// Those that rest, and that are due to be judged.
+    due: BTreeSet<Id>,
+    /// As a review on the side has read them, until the next one here.
+    adopted_charges: Option<Arc<Charges>>,
 }
 
 impl Judge {
@@ -98,6 +108,8 @@ impl Judge {
             (std::mem::take(&mut self.verdicts), self.sightings.clone());
         let arrivals = review.horizon.clone().at(now);
         let mut review_list = ReviewList {
+            holdings,
+            resting: BTreeSet::new(),
             disputed: disputed(&by_file, holdings),
             settled: (holdings
                 .documents()
@@ -116,12 +128,27 @@ impl Judge {
                 != self.horizon,
         };
         review_list.find_standing();
+        if let Some(awake) = self.awake.as_ref().filter(|_| first.is_none()) {
+            review_list.resting = heavy::resting(&review_list, awake);
+        }
         // A waiting copy's verdicts on its first files are never kept, but it must know that it has some.
         let mut states = self.go_through(
             &mut review_list,
             review,
             review.may_judge || first.is_some(),
         );
+        let is_due = |id: &&Id| {
+            review_list.may_relent
+                || self.due.contains(id)
+                || !review_list.verdicts.contains_key(id)
+        };
+        let resting = review_list.resting.iter().filter(|_| review_list.may_judge);
+        let resting = resting.filter(|it| it.name.file != CHARGE || self.whole.set.value.is_ok());
+        self.due = resting.filter(is_due).cloned().collect();
+        self.unread = BTreeMap::from_iter(self.whole.set.value.iter().flat_map(|inputs| {
+            let all = unread::find(&review_list, inputs).into_iter();
+            all.map(|(it, is_due)| (it.id.clone(), is_due.then(|| unread::cause(it, inputs))))
+        }));
         let refused = self.refusals(&review_list, review, first);
         let is_open = |file: &&str| !review_list.open(file).is_empty();
         let awaits_verdicts = !review.is_complete
@@ -226,7 +253,7 @@ impl Judge {
         let inputs = set.value.as_deref().ok();
         self.meter.update(review_list, inputs, review.is_metered);
         if let Some(inputs) = inputs {
-            self.charges = self.charges.update(review_list, inputs);
+            self.charges = (self.charges).update(review_list, inputs, self.adopted_charges.take());
         }
     }
 
@@ -238,7 +265,7 @@ impl Judge {
     ) -> InForce {
         let inputs = set.value.as_deref().ok();
         self.forecasts.follow(review_list);
-        let forecasts = self.forecasts.issues(review_list, inputs);
+        let forecasts = self.forecasts.issues(review_list, set, &mut self.scales);
         let whole = set.files.keys().filter(|it| *it != FORECAST);
         let whole = whole.filter_map(|it| Some((&review_list.highest(it)?.id, None)));
         let used = whole.chain(forecasts.iter().map(|it| (&it.id, Some(it.periods()))));
@@ -316,6 +343,9 @@ impl Judge {
     ) -> BTreeMap<String, String> {
         let mut refused = review.strays.clone();
         refused.extend(first.into_iter().flat_map(|it| it.doubts.clone()));
+        let unread = self.unread.iter();
+        refused
+            .extend(unread.filter_map(|(id, cause)| Some((id.name.file.clone(), cause.clone()?))));
         for (file, documents) in review_list.by_file.iter().filter(|it| self.reads(it.0)) {
             for document in documents {
                 let name = &document.id.name;
@@ -368,6 +398,7 @@ impl Judge {
                 let is_spent = match review_list.verdict(document) {
                     Some(Verdict::Accepted) => may_judge,
                     Some(Verdict::Replaced) => true,
+                    None if review_list.resting.contains(&document.id) => continue,
                     _ => may_judge && self.is_passed(review_list, document),
                 };
                 if is_spent { &mut spent } else { &mut others }.push(document.id.clone());
@@ -388,6 +419,56 @@ impl Judge {
         let old = unread.into_iter().skip(MOST_UNREAD).flatten();
         spent.extend(old.map(|it| it.id.clone()));
         spent
+    }
+
+    /// From now on, large documents that can wait are left to [`Self::aside`], but for those `on_trial`.
+    pub fn spare_itself(&mut self, on_trial: &[Document]) {
+        self.awake = Some(on_trial.into());
+    }
+
+    /// The large documents that have to be judged on the side.
+    pub fn due(&self) -> &BTreeSet<Id> {
+        &self.due
+    }
+
+    /// A copy, whose next review judges these too.
+    pub fn aside(&mut self, documents: &[Document]) -> Self {
+        let mut copy = self.clone();
+        copy.spare_itself(documents);
+        for Document { id, .. } in documents {
+            copy.verdicts.remove(id);
+            self.due.remove(id);
+        }
+        copy
+    }
+
+    /// Takes the verdicts that such a copy has come to.
+    pub fn adopt(&mut self, other: &Self, documents: &[Document]) {
+        for Document { id, .. } in documents {
+            match (self.verdicts.get(id), other.verdicts.get(id)) {
+                (Some(Verdict::Accepted | Verdict::Replaced), _) | (_, None) => {}
+                // It must fit the model as that is now, so the next review judges it afresh.
+                (_, Some(Verdict::Accepted)) if id.name.file == FORECAST => {
+                    _ = self.verdicts.remove(id)
+                }
+                (_, Some(verdict)) => _ = self.verdicts.insert(id.clone(), verdict.clone()),
+            }
+            let rows = other.meter.rows.get(id);
+            self.meter
+                .rows
+                .extend(rows.map(|it| (id.clone(), it.clone())));
+        }
+        self.adopted_charges = Some(other.charges.clone());
+    }
+
+    /// Whether a network that the settings don't name will soon count as refused.
+    pub fn is_impatient(&self) -> bool {
+        self.unread.values().any(Option::is_none)
+    }
+
+    /// Why such a network does.
+    pub fn misnaming(&self, id: &Id) -> Option<&String> {
+        self.unread.get(id)?.as_ref()
     }
 
     /// Whether that is the name of an input.

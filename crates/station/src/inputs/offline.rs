@@ -6,9 +6,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use disk::RealDisk;
 use documents::{File, Files, Holdings, KEPT};
-use grid::{Area, AreaFiles, Error, Result};
+use grid::{Area, AreaFiles, Error, Problem, Result};
 
-use super::{FORECAST, OUTAGES, SWITCHING, area_files, files_in_force};
+use super::{FORECAST, OUTAGES, SWITCHING, area_files, files_in_force, is_noted, meant_input};
 
 /// How long a standby's first start may take, from moving its plain files to hearing that they count.
 const FIRST_START: Duration = Duration::from_secs(10);
@@ -61,6 +61,28 @@ pub fn read_files(folder: &Path) -> Result<AreaFiles> {
         add_plain(folder, &[&network], &mut files)?;
     }
     area_files(&files)
+}
+
+/// Files that are named like inputs. The area passes over one that lies beside its input at the first start,
+/// which is given as a warning. Any other would keep it from starting.
+pub fn namesakes(folder: &Path) -> Result<Vec<Problem>> {
+    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut warnings = Vec::new();
+    for other in entries.filter_map(|it| it.file_name().into_string().ok()) {
+        let Some(name) = meant_input(&other).filter(|_| !folder.join(KEPT).is_dir()) else {
+            continue;
+        };
+        if is_noted(name) && !folder.join(name).exists() {
+            let cause =
+                format!("it is missing, and {other} is named like it: rename or remove that");
+            return Err(Error::new(name, "", cause));
+        }
+        let cause = format!(
+            "it is not read. If it changes while the area runs, it counts as a refused {name}"
+        );
+        warnings.push(Problem::new(&other, "", cause));
+    }
+    Ok(warnings)
 }
 
 pub fn read_area(folder: &Path) -> Result<Area> {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use documents::{Document, Id, Name, Revision};
+use documents::{Document, Holdings, Id, Name, Revision};
 use grid::table::Table;
 
 use super::arrival::Arrivals;
@@ -27,9 +27,14 @@ pub struct First {
     pub accepted: BTreeSet<Id>,
     /// By file, why the folder can't be taken to lack it.
     pub doubts: BTreeMap<String, String>,
+    /// By file, why the one in the folder stays there, in place of following the one that was in force.
+    pub strays: BTreeMap<String, String>,
 }
 
 pub struct ReviewList<'a> {
+    pub holdings: &'a Holdings,
+    /// Those that are left to another review.
+    pub resting: BTreeSet<Id>,
     /// By file, in rising revision.
     pub by_file: BTreeMap<&'a str, Vec<&'a Document>>,
     /// Those that are kept as accepted.
@@ -102,6 +107,7 @@ impl<'a> ReviewList<'a> {
                 self.verdict(it),
                 Some(Verdict::Accepted | Verdict::Replaced)
             ) && !self.disputed.contains(&it.id.name)
+                && !self.resting.contains(&it.id)
         };
         self.of(file).filter(is_open).collect()
     }

@@ -92,6 +92,7 @@ pub fn entries(disk: &dyn Disk, state: &Path, outputs: &Path) -> Vec<Entry> {
     if let Some((rows, Some(scales))) = load::<Kept>(disk, ROWS, "recent rows of the forecast", 2) {
         entries.push(Entry::Sheets(vec![Arc::new(Sheet {
             forecast: Digest::of(&[]),
+            revision: None,
             figures: digest_of(&scales),
             rows: rows.filter(|_| !is_copy),
         })]));

@@ -145,7 +145,8 @@ pub enum Entry {
     /// Retired after 0.5.0, as are `Marks`, `Delivered` and `Doubts`.
     FileGauges(gauges::FileGauges),
     Figures(Figures),
-    Sheets(Vec<Arc<recall::Sheet>>),
+    /// Retired after 0.6.0.
+    UnnumberedSheets(Vec<retired::Sheet>),
     Switches(Vec<Switch>),
     Pins(Pins),
     Quota(Timestamp, u64),
@@ -174,6 +175,7 @@ pub enum Entry {
     ChargeSamples(Arc<ChargeSamples>),
     Arrivals(Arc<Arrivals>),
     Cited(Vec<Citation>),
+    Sheets(Vec<Arc<recall::Sheet>>),
 }
 
 impl Entry {
@@ -244,6 +246,9 @@ impl Record {
             Entry::LongAgo(gains, gaps) => self.account.long_ago = (gains, gaps),
             Entry::Gauges(gauges) => self.gauges = gauges,
             Entry::Figures(figures) => self.recall.add_figures(figures),
+            Entry::UnnumberedSheets(old) => {
+                (self.recall).set_sheets(old.into_iter().map(|it| Arc::new(it.into())).collect());
+            }
             Entry::Sheets(sheets) => self.recall.set_sheets(sheets),
             Entry::Switches(switches) => self.switches = switches,
             Entry::News(news) => self.news = news,

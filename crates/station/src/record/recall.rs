@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use documents::Revision;
 use grid::{Area, Complex, Device, Forecast, Kind, PERIOD};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub type Excerpt = (Timestamp, BTreeMap<String, Vec<f64>>);
 pub struct Sheet {
     /// The digest of its file.
     pub forecast: Digest,
+    /// Releases up to 0.6.0 didn't keep it.
+    pub revision: Option<Revision>,
     /// That of the [`Figures`] that it was made for.
     pub figures: Digest,
     /// `None` if it has none near the cycle.
@@ -38,6 +41,12 @@ pub struct Sheet {
 }
 
 impl Sheet {
+    /// A feed may take a forecast back by sending the bytes of an earlier one.
+    fn is_of(&self, issue: &Issue) -> bool {
+        self.forecast == issue.id.digest
+            && self.revision.is_none_or(|it| it == issue.id.name.revision)
+    }
+
     /// The logarithm of how much a column has grown in a `newer` sheet, if the rows that both have show it.
     fn growth(&self, name: &str, newer: &Self) -> Option<f64> {
         let from = self.rows.as_ref()?.0.max(newer.rows.as_ref()?.0);
@@ -150,21 +159,29 @@ impl Recall {
         let rows = forecast.excerpt(from..until.max(forecast.start + PERIOD));
         let same = sheets.pop_if(|it| it.forecast == highest.id.digest);
         let is_new_forecast = same.is_none();
-        let made_for = (same.as_ref()).or(sheets.last().filter(|_| !highest.is_for_model));
+        let written_for = highest.figures.as_ref().map(|it| it.digest);
+        let made_for = (same.as_ref().map(|it| it.figures))
+            .or(written_for)
+            .or(sheets.last().map(|it| it.figures));
         let newest = Arc::new(Sheet {
             forecast: highest.id.digest,
-            figures: (made_for.filter(|_| !have_stood)).map_or(figures.digest, |it| it.figures),
+            revision: Some(highest.id.name.revision),
+            figures: (made_for.filter(|_| !have_stood)).unwrap_or(figures.digest),
             rows,
         });
         let mut known = BTreeMap::from([(figures.digest, figures.clone())]);
+        let others = issues.iter().filter_map(|it| it.figures.clone());
+        known.extend(others.map(|it| (it.digest, it)));
         let earliest = from.min(forecast.start - PERIOD * KEPT_BEFORE);
         let span = earliest..forecast.start + PERIOD * KEPT_AFTER;
-        let added = add_sheets(&mut sheets, lower, span, figures.digest);
+        let added = add_sheets(&mut sheets, lower, span);
+        // A forecast shows nothing of a change that came after it.
         let is_due = |it: &Sheet| {
-            is_new_forecast || newest.figures == figures.digest && added.contains(&it.forecast)
+            newest.figures == figures.digest
+                && (is_new_forecast || added.iter().any(|own| it.is_of(own)))
         };
         for sheet in sheets.iter_mut().filter(|it| is_due(it)) {
-            if let Some(own) = self.with_real_changes(sheet, &newest, figures) {
+            if let Some(own) = self.with_real_changes(sheet, &newest, figures, &known) {
                 Arc::make_mut(sheet).figures = own.digest;
                 known.insert(own.digest, own);
             }
@@ -195,11 +212,18 @@ impl Recall {
     }
 
     /// The figures of an older sheet, with each change that the `newest` shows to be real.
-    fn with_real_changes(&self, sheet: &Sheet, newest: &Sheet, now: &Figures) -> Option<Figures> {
+    fn with_real_changes(
+        &self,
+        sheet: &Sheet,
+        newest: &Sheet,
+        now: &Figures,
+        others: &BTreeMap<Digest, Figures>,
+    ) -> Option<Figures> {
         if sheet.figures == now.digest {
             return None;
         }
-        let mut all = self.figures_of(sheet.figures)?;
+        let other = || others.get(&sheet.figures)?.decode();
+        let mut all = self.figures_of(sheet.figures).or_else(other)?;
         for (id, new) in now.decode()? {
             let old = all.get_mut(&id).filter(|it| **it != new);
             if let Some(old) = old.filter(|it| sheet.has_changed(it, &new, newest)) {
@@ -280,51 +304,42 @@ impl Recall {
     }
 }
 
-/// Puts each forecast that has no sheet in its place by revision, and gives their digests. Those came late,
-/// or before the record began.
+/// Puts each forecast that has no sheet in its place by revision, and gives those. They came late, or
+/// before the record began.
 ///
-/// One that may be older than the `present` figures gets those of the sheet before it, and the next
-/// forecast shows which changes are real. With no such sheet its rows say nothing, nor do older ones.
-fn add_sheets(
+/// The next forecast shows which changes since its figures are real. If those aren't known, its rows say
+/// nothing, nor do older ones.
+fn add_sheets<'a>(
     sheets: &mut Vec<Arc<Sheet>>,
-    issues: &[Issue],
+    issues: &'a [Issue],
     span: Range<Timestamp>,
-    present: Digest,
-) -> Vec<Digest> {
+) -> Vec<&'a Issue> {
+    // A folder that was restored may have put a lower revision on top for a while.
+    if sheets.iter().all(|it| it.revision.is_some()) {
+        sheets.sort_by_key(|it| it.revision);
+    }
     let mut added = Vec::new();
     for (rank, issue) in issues.iter().enumerate() {
-        let forecast = issue.id.digest;
-        if sheets
-            .iter()
-            .any(|it| it.forecast == forecast && it.rows.is_some())
-        {
+        if sheets.iter().any(|it| it.is_of(issue) && it.rows.is_some()) {
             continue;
         }
         let Some(rows) = issue.rows.excerpt(span.clone()) else {
             continue;
         };
+        let revision = Some(issue.id.name.revision);
         let is_higher = |it: &Arc<Sheet>| {
-            issues[rank + 1..]
-                .iter()
-                .any(|own| own.id.digest == it.forecast)
+            it.revision > revision || issues[rank + 1..].iter().any(|own| it.is_of(own))
         };
         let place = sheets.iter().position(is_higher).unwrap_or(sheets.len());
-        let figures = match sheets[..place].last() {
-            _ if issue.is_for_model => present,
-            Some(before) => before.figures,
-            None => Digest::of(&[]),
+        let figures = issue.figures.as_ref().map(|it| it.digest);
+        let sheet = Sheet {
+            forecast: issue.id.digest,
+            revision,
+            figures: figures.unwrap_or(Digest::of(&[])),
+            rows: Some(rows),
         };
-        let rows = Some(rows);
-        sheets.insert(
-            place,
-            Sheet {
-                forecast,
-                figures,
-                rows,
-            }
-            .into(),
-        );
-        added.push(forecast);
+        sheets.insert(place, sheet.into());
+        added.push(issue);
     }
     added
 }

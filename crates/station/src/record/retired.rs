@@ -43,3 +43,21 @@ pub enum Content {
     Removed,
     Missing,
 }
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sheet {
+    forecast: Digest,
+    figures: Digest,
+    rows: Option<super::recall::Excerpt>,
+}
+
+impl From<Sheet> for super::recall::Sheet {
+    fn from(old: Sheet) -> Self {
+        Self {
+            forecast: old.forecast,
+            revision: None,
+            figures: old.figures,
+            rows: old.rows,
+        }
+    }
+}

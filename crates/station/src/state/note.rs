@@ -112,6 +112,18 @@ impl Note {
         note.unwrap_or_else(earlier::unreadable)
     }
 
+    /// Whether a release that numbers its documents has added to it.
+    pub fn is_numbered(&self) -> bool {
+        self.cited.iter().any(|it| it.salt.is_some())
+    }
+
+    /// Drops what it cites, if that is all from before documents.
+    pub fn forget_earlier_release(&mut self) {
+        if !self.is_numbered() && self.cited != earlier::unreadable().cited {
+            self.cited.clear();
+        }
+    }
+
     pub fn cited(&self) -> &[Citation] {
         &self.cited
     }

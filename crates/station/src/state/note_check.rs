@@ -91,6 +91,16 @@ impl State {
         &self.note_check.missed
     }
 
+    pub fn has_all_that_is_noted(&self) -> bool {
+        let NoteCheck {
+            note,
+            lacking,
+            reviewed,
+            ..
+        } = &self.note_check;
+        note.is_numbered() && reviewed.is_some() && lacking.is_empty()
+    }
+
     pub fn has_missed_input(&self) -> bool {
         !self.missed().is_empty()
     }

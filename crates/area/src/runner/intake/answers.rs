@@ -36,13 +36,49 @@ impl Role for InletRole {
         self.0.upgrade().map_or(Ok(()), |it| it.check_file(file))
     }
 
+    fn nested(&self) -> Vec<String> {
+        self.0
+            .upgrade()
+            .map_or_else(Vec::new, |it| it.nested_networks())
+    }
+
+    fn reread<'a>(&'a self, document: &'a Document) -> BoxFuture<'a, Result<(), String>> {
+        async move {
+            let (station, own) = (
+                self.0.upgrade().ok_or("the area has stopped")?,
+                document.clone(),
+            );
+            if own.id.name.file != METER || !station.kept.holdings().is_accepted(&own.id) {
+                return Ok(());
+            }
+            station.blocking(move |it| it.log_meter(&own)).await;
+            station.on_disk(StationRunner::save_meter_log).await
+        }
+        .boxed()
+    }
+
+    fn vet_plain<'a>(&'a self, document: &'a Document) -> BoxFuture<'a, Result<(), Answer>> {
+        async move {
+            let (station, bytes) = (
+                self.0.upgrade().ok_or_else(stopped)?,
+                document.bytes.clone(),
+            );
+            if document.id.name.file != METER {
+                return Ok(());
+            }
+            let admitted = station
+                .blocking(move |it| it.admit_plain_meter(&bytes))
+                .await;
+            admitted.map_err(Answer::Invalid)
+        }
+        .boxed()
+    }
+
     fn numbering(&self, file: &str) -> Result<Numbering, Answer> {
         let station = self.0.upgrade().ok_or_else(stopped)?;
         let mut numbering = station.numbering(file)?;
         if file == METER {
             numbering.above = numbering.above.max(station.meter_log.highest());
-            let given = numbering.next(&station.kept.holdings(), file);
-            *lock(&station.intake.plain_meter) = Some(given);
         }
         Ok(numbering)
     }
@@ -95,9 +131,6 @@ impl StationRunner {
 
     /// Judges documents as if they were kept. It blocks.
     fn vet(&self, sent: &[Document]) -> Result<(), Answer> {
-        let plain = lock(&self.intake.plain_meter).take();
-        let is_plain_meter =
-            |it: &&Document| it.id.name.file == METER && Some(it.id.name.revision) == plain;
         self.judge();
         let (before, first) = {
             let ReviewState { judge, first, .. } = &*lock(&self.intake.review_state);
@@ -108,15 +141,13 @@ impl StationRunner {
             return Ok(());
         }
         let mut judge = before.clone();
+        judge.spare_itself(sent);
         self.hear_documents(&mut judge, &first, sent);
         for Document { id, .. } in sent {
             match self.answer_by(&judge, id) {
                 Some(Answer::Pending(_)) | None => {}
                 Some(refusal) => return Err(refusal),
             }
-        }
-        if let Some(Document { bytes, .. }) = sent.iter().find(is_plain_meter) {
-            self.admit_plain_meter(bytes).map_err(Answer::Invalid)?;
         }
         let file = &sent[0].id.name.file;
         (judge.admit_sent(&before)).map_err(|cause| Answer::Invalid(format!("{file}: {cause}")))
@@ -129,7 +160,11 @@ impl StationRunner {
         );
         let arrivals = self.horizon.borrow().clone().at(self.now());
         let admitted = arrivals.admit_plain_meter(&rows, &now.meter, now.value.as_deref().ok());
-        admitted.map_err(|it| format!("{it}. To send only older rows, give the file a revision"))
+        admitted.map_err(|it| {
+            format!(
+                "{it}. To send only older rows, give the file a revision, or run `flexgate deliver`"
+            )
+        })
     }
 
     /// `None` if it is accepted, or has yet to be judged.
@@ -141,9 +176,9 @@ impl StationRunner {
             }
             Some(Verdict::Refused(cause)) => Answer::Invalid(cause.clone()),
             Some(Verdict::Replaced) => self.replaced(id, "higher revisions had replaced all of it"),
-            Some(Verdict::Unread) => Answer::Pending(format!(
-                "{file} counts once area.toml names it as the network"
-            )),
+            Some(Verdict::Unread) => Answer::Pending(judge.misnaming(id).cloned().unwrap_or_else(|| {
+                format!("{file} counts once area.toml names it as the network. The area holds if that takes 10 s")
+            })),
             Some(Verdict::Accepted) | None => return None,
         })
     }
@@ -176,6 +211,7 @@ impl StationRunner {
     /// Any answer but one that depends on the other copy or the registry. It blocks.
     fn refusal_of(&self, id: &Id) -> Option<Answer> {
         self.judge_news();
+        while self.is_resting(id) && self.judge_aside() {}
         self.step(|_| ());
         let (review_state, holdings) = (lock(&self.intake.review_state), self.kept.holdings());
         if holdings.is_disputed(&id.name) {

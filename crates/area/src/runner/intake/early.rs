@@ -94,13 +94,10 @@ impl StationRunner {
             };
             self.check_file(&name.file).ok()?;
             holdings.digests(&name).is_empty().then_some(())?;
-            // A marker that is older than its document may vouch for an upload that is under way.
-            let [written, marked] =
-                ["", MARKER].map(|it| folder.modified(&format!("{entry}{it}")).ok());
-            (written <= marked).then_some(())?;
+            let written = folder.changed(entry).ok()?;
             check_size(&name.file, folder.length(entry).ok()??).ok()?;
             let document = Document::new(name, folder.read(entry).ok()??, self.now().files);
-            Ready::read(&**folder, entry, document).ok()
+            Ready::read(&**folder, entry, document, written).ok()?
         };
         let before = lock(&self.intake.early).ready.clone();
         let marked = entries.iter().filter_map(|it| it.strip_suffix(MARKER));

@@ -1,7 +1,8 @@
 //! The plain files that an area starts with, and what releases up to 0.5.0 kept of their inputs.
 //!
 //! The files that were in force become revision 0, and are not judged again. One in the folder that differs
-//! had come during the stop or was refused, so it becomes revision 0.1 and is judged as any other.
+//! may have come during the stop, but it may also be cut short, or older than what the other copy has. So it stays
+//! there, with an alarm. Only where neither can do harm does it become revision 0.1, and is judged as any other.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -11,7 +12,8 @@ use disk::{Disk, Format};
 use documents::{Document, File, Files, Name, Revision, earlier};
 use grid::AreaFiles;
 use station::inputs::{
-    AGEING, FIXED_NAMES, FORECAST, First, METER, Switch, TIE_SWITCHES, is_noted, meant_input, ties,
+    AGEING, CHARGE, FIXED_NAMES, FORECAST, First, METER, Switch, TIE_SWITCHES, is_noted,
+    meant_input, meter, ties,
 };
 use station::{Config, past};
 
@@ -42,6 +44,10 @@ struct Reading<'a> {
     folder: &'a dyn Disk,
     now: SystemTime,
     first: First,
+    /// Whether another copy may have had later files.
+    is_paired: bool,
+    /// Whether the earlier files are those that were in force, and not merely some that were valid.
+    knows_in_force: bool,
 }
 
 impl Reading<'_> {
@@ -65,6 +71,17 @@ impl Reading<'_> {
         self.first.documents.push(document);
     }
 
+    fn may_follow(&self, name: &str, found: &File, earlier: &File) -> bool {
+        let last_date = |it: &File| meter::parse(&it.bytes).ok()?.into_keys().next_back();
+        match name {
+            // An old one would undo corrections.
+            METER => found.delivered >= earlier.delivered && last_date(found) >= last_date(earlier),
+            CHARGE => true,
+            FORECAST => !self.is_paired,
+            _ => !self.is_paired && !self.knows_in_force,
+        }
+    }
+
     fn add_file(&mut self, name: &str, earlier: Option<File>) {
         let (found, later) = (self.plain(name), Revision::FIRST.amended());
         let Some(mut earlier) = earlier else {
@@ -76,9 +93,16 @@ impl Reading<'_> {
             Some(same) if same.bytes == earlier.bytes => {
                 earlier.delivered = earlier.delivered.max(same.delivered);
             }
-            // It would undo corrections, so it stays in the folder, with an alarm.
-            Some(older) if name == METER && older.delivered < earlier.delivered => {}
-            Some(other) => self.add(name, later, other, false),
+            Some(other) if self.may_follow(name, &other, &earlier) => {
+                self.add(name, later, other, false);
+            }
+            Some(_) => {
+                let cause = format!(
+                    "{name}: the one in the folder is not the one that was in force before the upgrade. If it \
+                     is whole and up to date, run `flexgate deliver FOLDER/{name}`. Otherwise remove it"
+                );
+                self.first.strays.insert(name.into(), cause);
+            }
             None if AGEING.contains(&name) && name != FORECAST => {}
             // No input can be empty, so this stands refused until another is delivered.
             None => self.add(name, later, File::new([].into(), earlier.delivered), false),
@@ -151,12 +175,22 @@ pub fn read(folder: &dyn Disk, config: &Config, around: &Surroundings) -> First 
         folder,
         now: (around.clocks)().files,
         first: First::default(),
+        is_paired: around.other.is_some(),
+        knows_in_force: false,
     };
     // A standby is upgraded with an empty folder, and is filled by the other copy.
     let settings = reading.plain(AreaFiles::SETTINGS);
     let is_emptied = settings.is_none() && around.other.is_some();
-    let earlier = || earlier::in_force(&config.state).or_else(|| last_good(folder, &config.state));
-    let earlier = (!is_emptied).then(earlier).flatten().unwrap_or_default();
+    let in_force = (!is_emptied)
+        .then(|| earlier::in_force(&config.state))
+        .flatten();
+    reading.knows_in_force = in_force.is_some();
+    let older = || {
+        (!is_emptied)
+            .then(|| last_good(folder, &config.state))
+            .flatten()
+    };
+    let earlier = in_force.or_else(older).unwrap_or_default();
     let network = |it: Option<&File>| AreaFiles::network_file(&it?.bytes).ok();
     let [new, old] = [settings.as_ref(), earlier.get(AreaFiles::SETTINGS)].map(network);
     let mut names = Vec::from_iter(FIXED_NAMES.into_iter().filter(|it| *it != TIE_SWITCHES));
@@ -175,15 +209,9 @@ pub fn read(folder: &dyn Disk, config: &Config, around: &Surroundings) -> First 
     reading.first
 }
 
-/// Removes the files of documents that are kept. One in another folder may be shared, so it stays.
+/// Removes the files of documents that are kept.
 pub fn remove_plain(folder: &dyn Disk, documents: &[Document]) -> std::io::Result<()> {
-    for Document { id, bytes, .. } in documents {
-        let file = &id.name.file;
-        if !file.contains('/') && folder.read(file)?.is_some_and(|it| *it == **bytes) {
-            folder.remove(file)?;
-        }
-    }
-    Ok(())
+    (documents.iter()).try_for_each(|it| documents::remove_plain(folder, &it.id).map(drop))
 }
 
 impl StationRunner {

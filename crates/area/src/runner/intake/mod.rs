@@ -3,6 +3,7 @@
 //! A verdict counts at once. If a crash comes before it is saved, the document is judged again.
 
 mod answers;
+mod aside;
 mod early;
 mod first;
 
@@ -14,7 +15,8 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use agent::{Site, watch_disk};
-use documents::{Document, Holdings, Id, Inlet, Kept, Revision, Troubles};
+use documents::{Document, Holdings, Id, Inlet, Kept, Troubles};
+use grid::AreaFiles;
 use station::Config;
 use station::inputs::{Current, First, Judge, METER, Review, TIE_SWITCHES, is_noted, meter};
 use station::state::{Event, TICK};
@@ -43,8 +45,12 @@ pub(super) struct Intake {
     inlet: Arc<Inlet>,
     /// Whether the folder has been looked at. Until then it may have news from a stop.
     has_looked: AtomicBool,
-    /// The revision that a plain `meter.csv` was given, until it is vetted.
-    plain_meter: Mutex<Option<Revision>>,
+    /// Held for a review of large documents.
+    aside_turn: Mutex<()>,
+    /// What the last review left to do.
+    left: watch::Sender<Left>,
+    /// For each `area.toml` that is held, its network if that lies in a subfolder.
+    nested: Mutex<BTreeMap<Id, Option<String>>>,
     /// Why the first files can't be kept. Nothing could be delivered after them, so the area holds.
     unbegun: Mutex<Option<String>>,
     /// Held from reading the first files until they are moved, or one that is on its way would seem missing.
@@ -54,6 +60,13 @@ pub(super) struct Intake {
     early_turn: tokio::sync::Mutex<()>,
     /// Changes after each review.
     heard: watch::Sender<()>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Left {
+    has_large_documents: bool,
+    /// Whether the mere passing of time will change a verdict.
+    is_impatient: bool,
 }
 
 struct ReviewState {
@@ -68,7 +81,13 @@ struct ReviewState {
 }
 
 impl Intake {
-    pub fn new(judge: Judge, first: First, kept: Arc<Kept>, station: Weak<StationRunner>) -> Self {
+    pub fn new(
+        mut judge: Judge,
+        first: First,
+        kept: Arc<Kept>,
+        station: Weak<StationRunner>,
+    ) -> Self {
+        judge.spare_itself(&[]);
         let review_state = ReviewState {
             judge,
             first,
@@ -84,7 +103,9 @@ impl Intake {
             early: Mutex::default(),
             early_turn: Default::default(),
             unbegun: Mutex::default(),
-            plain_meter: Mutex::default(),
+            aside_turn: Mutex::default(),
+            left: watch::Sender::default(),
+            nested: Mutex::default(),
             heard: watch::Sender::default(),
         }
     }
@@ -115,6 +136,9 @@ impl StationRunner {
     fn hear_documents(&self, judge: &mut Judge, first: &First, sent: &[Document]) -> Vec<Current> {
         let troubles = self.inlet().troubles().borrow().clone();
         let mut strays = strays(&troubles, &self.config);
+        if !troubles.has_plain_files {
+            strays.extend(first.strays.clone());
+        }
         let (holdings, horizon) = (self.kept.holdings(), self.horizon.borrow().clone());
         let unbegun = lock(&self.intake.unbegun).clone();
         let early = lock(&self.intake.early);
@@ -157,7 +181,34 @@ impl StationRunner {
             }
         }
         (states.into_iter()).for_each(|it| self.post.send(Event::Inputs(it)));
+        let left = Left {
+            has_large_documents: judge.due().iter().any(|it| holdings.get(it).is_some()),
+            is_impatient: judge.is_impatient(),
+        };
+        super::replace_other(&self.intake.left, left);
         self.intake.heard.send_replace(());
+    }
+
+    /// Settings that are refused may only lack the network that they name.
+    fn nested_networks(&self) -> Vec<String> {
+        let (holdings, known) = (self.kept.holdings(), &mut *lock(&self.intake.nested));
+        known.retain(|id, _| holdings.get(id).is_some());
+        for Document { id, bytes, .. } in holdings.of(AreaFiles::SETTINGS) {
+            let read = || {
+                AreaFiles::network_file(bytes)
+                    .ok()
+                    .filter(|it| it.contains('/'))
+            };
+            known.entry(id.clone()).or_insert_with(read);
+        }
+        known.values().flatten().cloned().collect()
+    }
+
+    /// In both of its places, after which its documents may go. It blocks.
+    pub(super) fn save_meter_log(&self) -> Result<(), String> {
+        self.meter_log.save()?;
+        let copied = self.meter_log.save_copy(&**self.kept.disk());
+        copied.map_err(|it| format!("the meter's readings can't be kept: {it}"))
     }
 
     /// The same, unless they are as they were. Each document of a backlog asks for it.
@@ -198,6 +249,7 @@ impl StationRunner {
             never = self.inlet().run() => never,
             never = self.keep_judging() => never,
             never = self.keep_reading_early() => never,
+            never = self.keep_judging_aside() => never,
             never = self.keep_verdicts_saved() => never,
         }
     }
@@ -216,8 +268,14 @@ impl StationRunner {
             self.fault(WHOLE_FOLDER, fault.or(unsaved_cause));
             self.warn(REVISIONS, (!alarms.is_empty()).then(|| alarms.join("; ")));
             self.blocking(StationRunner::judge).await;
+            let mut left = self.intake.left.subscribe();
+            let time_passes = async {
+                _ = left.wait_for(|it| it.is_impatient).await;
+                sleep(TICK).await;
+            };
             tokio::select! {
                 biased;
+                () = time_passes => {}
                 _ = holdings.changed() => {}
                 _ = troubles.changed() => {}
             }
@@ -253,6 +311,9 @@ impl StationRunner {
             self.begin().await?;
         }
         self.accept_noted().await?;
+        if self.pair.is_some() {
+            self.prepare_for_restores().await?;
+        }
         let holdings = self.kept.holdings();
         let (accepted, spent) = self
             .blocking(move |it| it.verdicts_to_save(&holdings))
@@ -271,12 +332,23 @@ impl StationRunner {
         readings.retain(|id| places.next() < Some(excess) || self.is_passed_on(id));
         let is_all = readings.len() == count;
         // The log has its own alarm for a failure.
-        let is_logged = readings.is_empty() || self.on_disk(|it| it.meter_log.save()).await.is_ok();
+        let is_logged = readings.is_empty() || self.on_disk(Self::save_meter_log).await.is_ok();
         spent.extend(readings.into_iter().filter(|_| is_logged));
         if !spent.is_empty() {
             self.kept.retire(spent).await?;
         }
         Ok(is_all && is_logged && are_answered)
+    }
+
+    /// A registry that is restored has an old note, and gives incarnations that it has given before.
+    async fn prepare_for_restores(self: &Arc<Self>) -> io::Result<()> {
+        let (has_all, incarnation) = self
+            .ask(|it| (it.has_all_that_is_noted(), it.runs_as()))
+            .await;
+        if has_all && !self.kept.holdings().was_noted() {
+            self.kept.mark_noted().await?;
+        }
+        self.kept.outrun(incarnation.unwrap_or(u64::MAX)).await
     }
 
     /// The documents to accept, and those to retire after that. It blocks.
@@ -304,7 +376,10 @@ impl StationRunner {
                 let ids = |it: &First| Vec::from_iter(it.documents.iter().map(|it| it.id.clone()));
                 review_state.is_first_changing = ids(&review_state.first) != ids(&first);
                 // A file that is dated ahead of the clock must not be new at each look.
-                if review_state.is_first_changing || review_state.first.doubts != first.doubts {
+                if review_state.is_first_changing
+                    || (&review_state.first.doubts, &review_state.first.strays)
+                        != (&first.doubts, &first.strays)
+                {
                     review_state.first = first;
                 }
             }
@@ -343,13 +418,10 @@ impl StationRunner {
         let mut documents = read.await.documents;
         // What this folder lacks says nothing of the other copy's, so it passes on no mark of that.
         documents.retain(|it| !it.bytes.is_empty());
-        let mut files = Vec::from_iter(documents.iter().map(|it| it.id.name.file.clone()));
-        // A file outside the folder may be shared with other areas.
-        files.retain(|it| !it.contains('/'));
-        self.kept.keep(documents).await?;
+        self.kept.keep(documents.clone()).await?;
         let remove = move |disk: &dyn disk::Disk| {
             let _turn = turn;
-            files.iter().try_for_each(|it| disk.remove(it))
+            first::remove_plain(disk, &documents)
         };
         disk::offload(self.kept.disk(), remove).await
     }

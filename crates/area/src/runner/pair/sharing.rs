@@ -277,7 +277,7 @@ impl StationRunner {
         if !spent.is_empty() {
             let log = move |station: &Self| {
                 spent.iter().for_each(|it| station.log_meter(it));
-                station.meter_log.save()
+                station.save_meter_log()
             };
             self.on_disk(log).await.map_err(std::io::Error::other)?;
         }

@@ -11,6 +11,7 @@ mod failed;
 mod following;
 mod in_force;
 mod judged;
+mod lifetimes;
 mod live;
 mod machine;
 mod margins;

@@ -90,13 +90,16 @@ impl Copies {
 
     /// Until both hold the same documents, with the same verdicts.
     async fn ship(&self) {
-        let held = |rig: &Rig| rig.station.kept.holdings().inventory();
+        let held = |rig: &Rig| {
+            let all = rig.station.kept.holdings().inventory();
+            (all.held, all.has_begun)
+        };
         let has_judged = || {
             let own = &self.active;
             let is_open = |(id, is_accepted): (documents::Id, bool)| {
                 !is_accepted && !own.in_force().refused.contains_key(&id.name.file)
             };
-            !held(own).held.into_iter().any(is_open)
+            !held(own).0.into_iter().any(is_open)
         };
         self.ship_until(|it| has_judged() && held(it) == held(&self.active))
             .await;

@@ -216,9 +216,11 @@ fn a_list_counts_though_the_disk_keeps_it_from_being_kept() {
     rig.put("outages.csv", "id");
     let path = |name| rig.folder.path().join(name);
     fs::create_dir(path("kept/draft")).unwrap();
-    fs::write(path("outages@2.csv"), "id\nfarm").unwrap();
     let marker = fs::File::create(path("outages@2.csv.ready")).unwrap();
-    marker.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    let changed = |name| rig.station.kept.disk().changed(name).unwrap();
+    while changed("outages@2.csv") <= changed("outages@2.csv.ready") {
+        fs::write(path("outages@2.csv"), "id\nfarm").unwrap();
+    }
     finish(rig.station.read_early(true));
     assert!(rig.in_force().value.as_ref().unwrap().outages.is_empty());
     marker.set_modified(SystemTime::now()).unwrap();

@@ -164,7 +164,8 @@ async fn a_charger_whose_state_is_unknown_keeps_to_its_plan() {
 }
 
 #[tokio::test]
-async fn a_state_that_is_known_to_be_old_has_a_dropped_row_only_if_no_model_has_come_since() {
+async fn a_state_that_is_known_to_be_old_has_a_dropped_row_with_the_megawatts_that_it_was_written_for()
+ {
     let signs = ["proof", "copy", "unsaved"].into_iter();
     for (sign, is_restated) in signs.flat_map(|it| [(it, false), (it, true)]) {
         let mut plant = draining([1.0; 2]).await;
@@ -195,12 +196,8 @@ async fn a_state_that_is_known_to_be_old_has_a_dropped_row_only_if_no_model_has_
             .rig
             .guard()
             .is_some_and(|it| it.limit.contains("no row"));
-        assert_eq!(lacks_row, is_restated, "{sign}");
-        assert_eq!(
-            super::live::given(&plant, 0),
-            f64::from(!is_restated),
-            "{sign}"
-        );
+        assert!(!lacks_row, "{sign}");
+        assert_eq!(super::live::given(&plant, 0), 1.0, "{sign}");
     }
 }
 

@@ -72,19 +72,45 @@ fn what_was_refused_or_missing_stays_so_until_it_is_delivered() {
         (
             vec![("outages.csv", "id\nfarm"), ("network.m", &*unrated)],
             "network.m",
-            "lost their ratings",
+            "If it is whole",
             NETWORK,
+        ),
+        (
+            vec![("outages.csv", "id\n")],
+            "outages.csv",
+            "If it is whole",
+            "id\nfarm",
         ),
         (vec![], "outages.csv", "went missing", "id\nfarm"),
     ] {
         let mut rig = upgraded(&[("outages.csv", "id\nfarm")], &found);
         for _ in 0..2 {
             assert!(rig.in_force().refused[file].contains(cause), "{file}");
+            assert!(rig.digest().is_err());
             rig.restart();
         }
+        // As `flexgate deliver` does.
+        _ = fs::remove_file(rig.station.config.folder.join(file));
         assert_eq!(rig.send(file, mended), Ok(()));
         let now = rig.in_force();
         assert!(now.refused.is_empty(), "{:?}", now.refused);
         assert!(now.value.as_ref().unwrap().outages.contains("farm"));
     }
+}
+
+#[test]
+fn a_meter_file_that_was_refused_as_old_outranks_no_correction() {
+    let rig = upgraded(&[], &[("meter.csv", &METER.replace("11:55", "11:10"))]);
+    assert_eq!(rig.station.meter_log.highest(), Revision::FIRST);
+    assert!(rig.in_force().refused.contains_key("meter.csv"));
+}
+
+#[test]
+fn a_namesake_that_lay_beside_the_first_files_counts_only_once_it_changes() {
+    let mut rig = upgraded(&[], &[("devices.txt", "notes"), ("Profile.csv", "old")]);
+    assert_eq!(rig.in_force().refused, BTreeMap::new());
+    fs::write(rig.station.config.folder.join("Profile.csv"), "new").unwrap();
+    rig.restart();
+    take_in(&rig.station);
+    assert!(rig.in_force().refused.keys().eq(["profiles.csv"]));
 }

@@ -24,7 +24,7 @@ fn old_note(outages: Option<&str>) -> Vec<u8> {
 async fn upgraded(active: Rig, standby: Rig, note: &[u8]) -> Copies {
     let copies = Copies::new(active, standby).await;
     for rig in [&copies.active, &copies.standby] {
-        rig.station.hear_inputs(note);
+        (rig.station.post).send(state::Event::Noted(state::Note::decode(note)));
     }
     copies
 }
@@ -55,6 +55,15 @@ async fn the_noted_list_stands_whichever_copy_claims_first() {
         .iter()
         .flat_map(|it| [false, true].map(|first| check(it.0, it.1, first)));
     futures::future::join_all(all).await;
+}
+
+#[tokio::test]
+async fn a_note_from_before_the_upgrade_binds_no_copy_that_has_met_a_later_one() {
+    let [active, standby] = [(); 2].map(|()| begun_with(&[(OUTAGES, FARM_IS_OUT)]));
+    let copies = Copies::new(active, standby).await;
+    take_in(&copies.active.station);
+    copies.active.station.hear_inputs(&old_note(Some("id")));
+    assert_eq!(copies.active.digest().err(), None);
 }
 
 #[tokio::test]

@@ -1,7 +1,8 @@
-//! Documents that `flexgate deliver` leaves in the folder together. Each one's marker lists them all.
+//! What a marker says: that its document is whole and, if `flexgate deliver` left several together, which those are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::SystemTime;
 
 use disk::{Disk, Format};
 
@@ -23,15 +24,33 @@ pub struct Ready {
     lot: Vec<String>,
 }
 
-pub(crate) fn marker(entries: &[String]) -> io::Result<Vec<u8>> {
+pub(crate) fn of_lot(entries: &[String]) -> io::Result<Vec<u8>> {
     match entries {
         [_] => Ok(Vec::new()),
         _ => FORMAT.encode(&entries),
     }
 }
 
+/// Whether a document has been written since its marker was, as by a retry that is under way or was cut.
+///
+/// A copy may keep a file's date, and a restore changes files in any order, so both dates must say so.
+fn is_rewritten(disk: &dyn Disk, entry: &str) -> io::Result<bool> {
+    let marker = format!("{entry}{MARKER}");
+    Ok(disk.modified(entry)? > disk.modified(&marker)?
+        && disk.changed(entry)? > disk.changed(&marker)?)
+}
+
 impl Ready {
-    pub fn read(disk: &dyn Disk, entry: &str, document: Document) -> io::Result<Self> {
+    /// `None` unless its marker vouches for the bytes that have just been read from `entry`. It was `written` then.
+    pub fn read(
+        disk: &dyn Disk,
+        entry: &str,
+        document: Document,
+        written: Option<SystemTime>,
+    ) -> io::Result<Option<Self>> {
+        if is_rewritten(disk, entry)? || disk.changed(entry)? != written {
+            return Ok(None);
+        }
         let (marker, mut lot) = (format!("{entry}{MARKER}"), Vec::new());
         if (1..MOST_BYTES).contains(&disk.length(&marker)?.unwrap_or(0)) {
             // A feed may put anything there, and let nobody read it.
@@ -42,11 +61,11 @@ impl Ready {
                 .unwrap_or_default();
         }
         let entry = entry.into();
-        Ok(Self {
+        Ok(Some(Self {
             entry,
             document,
             lot,
-        })
+        }))
     }
 
     pub(crate) fn is_alone(&self) -> bool {
