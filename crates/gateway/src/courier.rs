@@ -147,6 +147,7 @@ impl Courier {
         let state = |(_, it): (_, &Gauge)| {
             let state = KeptState {
                 state: it.state(at)?,
+                has_moved: it.has_moved,
                 is_owed: it.owed_since.is_some(),
             };
             Some((it.point.id()?, state))
@@ -162,7 +163,7 @@ impl Courier {
     pub fn recall(&mut self, memory: &Memory, now: Instant) {
         for gauge in &mut self.gauges {
             if let Some(kept) = gauge.point.id().and_then(|it| memory.states.get(&it)) {
-                gauge.recall(kept.state, kept.is_owed, now);
+                gauge.recall(*kept, now);
             }
         }
         memory.samples.iter().for_each(|it| self.keep(it.0, it.1));
@@ -292,6 +293,7 @@ impl Courier {
                 last: gauge.state(at),
                 is_believed: gauge.reading(at.1, &self.rules).is_ok(),
                 is_recalled: gauge.is_recalled,
+                has_moved: gauge.has_moved,
             })
         };
         Switchgear {

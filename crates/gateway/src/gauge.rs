@@ -6,6 +6,7 @@ use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 use station::telecontrol::PointState;
 
+use crate::memory::KeptState;
 use crate::points::Point;
 use crate::wire::asdu::{Object, Value, quality};
 
@@ -63,6 +64,8 @@ pub struct Gauge {
     pub feed: Feed,
     /// Whether the last is an earlier process's.
     pub is_recalled: bool,
+    /// Whether it has had another value before the last.
+    pub has_moved: bool,
 }
 
 impl Gauge {
@@ -76,11 +79,13 @@ impl Gauge {
             link_tag: None,
             feed: Feed::Main,
             is_recalled: false,
+            has_moved: false,
         }
     }
 
     /// Starts from the last good state of an earlier process, for which nothing vouches now.
-    pub fn recall(&mut self, state: PointState, is_owed: bool, now: Instant) {
+    pub fn recall(&mut self, kept: KeptState, now: Instant) {
+        let state = kept.state;
         self.last = Some(Reading {
             value: state.is_on.into(),
             time: state.since,
@@ -90,7 +95,8 @@ impl Gauge {
             came: (now, state.confirmed),
         });
         (self.doubt, self.is_recalled) = (Some(UNSENT), true);
-        self.owed_since = is_owed.then_some(Timestamp::MIN);
+        self.has_moved = kept.has_moved;
+        self.owed_since = kept.is_owed.then_some(Timestamp::MIN);
     }
 
     pub fn reading(&self, now: Timestamp, rules: &Rules) -> Result<Reading, &'static str> {
@@ -216,6 +222,7 @@ impl Gauge {
         let same = self.last.filter(|it| it.value == value);
         if same.is_none() {
             self.changes += 1;
+            self.has_moved = self.last.is_some();
             self.owed_since.get_or_insert(now);
         }
         (self.link_tag, self.is_recalled) = (tag.flatten().or(link_tag), false);

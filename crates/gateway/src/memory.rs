@@ -25,6 +25,7 @@ pub struct Memory {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct KeptState {
     pub state: PointState,
+    pub has_moved: bool,
     /// Whether no copy has taken it.
     pub is_owed: bool,
 }

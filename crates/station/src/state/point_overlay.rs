@@ -81,6 +81,7 @@ impl State {
         self.note_vouched(former.into_iter().flat_map(|it| it.1));
         let mut points = Points::clone(&self.record.points);
         let moved = points.take(told, self.time());
+        self.undate_first_looks(told, &mut points);
         let missed = self.missed_move();
         let is_made_up = missed.is_some_and(|it| points.are_confirmed(told, it, self.time()));
         points.disown(told);

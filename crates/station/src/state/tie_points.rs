@@ -2,13 +2,29 @@
 //!
 //! Only a closing is reported, since an open breaker doesn't show that the neighbour's is closed. While
 //! the registry has another feeder than the points allow, the area's input isn't trusted.
+//!
+//! A point that is still on after a switch to the neighbour disputes the tie, so that the neighbour holds too. Both
+//! breakers may be closed for a transfer, or the section may have come back unseen. The side that opens settles that.
 
 use agent::Setting;
+use jiff::{SignedDuration, Timestamp};
 use ledger::Tie;
 
 use super::State;
 use crate::inputs::{Switch, TIE_SWITCHES};
-use crate::telecontrol::{Point, PointId, PointKind, PointState};
+use crate::telecontrol::{Point, PointId, PointKind, PointState, Points, Switchgear};
+
+/// How long both breakers may be closed before the neighbour is told.
+const TRANSFER: SignedDuration = SignedDuration::from_secs(10);
+/// A point disputes a switch by a report that is dated just this much before it. Either side knows it by that.
+const JUST: SignedDuration = SignedDuration::from_millis(1);
+
+/// The area whose point has disputed the tie, if that is why it is disputed.
+fn objector(tie: &Tie) -> Option<&String> {
+    let mut reports = tie.reports.iter().filter(|_| tie.disputed);
+    let own = reports.find(|(area, it)| it.feeder == **area && it.at + JUST == tie.switched_at);
+    own.map(|it| it.0)
+}
 
 impl State {
     fn own_id(&self) -> Option<&String> {
@@ -46,13 +62,33 @@ impl State {
         })
     }
 
-    fn own_switch(&self, tie: &str, at: jiff::Timestamp) -> Option<Switch> {
+    fn own_switch(&self, tie: &str, at: Timestamp) -> Option<Switch> {
         Some(Switch {
             tie: tie.into(),
             at,
             feeder: self.own_id()?.clone(),
             is_receipt: false,
         })
+    }
+
+    /// A new point that is found on soon after a switch may have yet to open, so that is no closing.
+    pub(super) fn undate_first_looks(&self, told: &Switchgear, points: &mut Points) {
+        let Some(setting) = self.heard.as_ref().filter(|it| it.is_live) else {
+            return;
+        };
+        let first_looks = told.points.iter().filter(|it| {
+            it.id.kind == PointKind::Tie
+                && !it.has_moved
+                && !self.record.points.states.contains_key(&it.id)
+        });
+        for id in first_looks.map(|it| &it.id) {
+            if let Some((tie, point)) = setting.ties.get(&id.name).zip(points.states.get_mut(id))
+                && !tie.reports.is_empty()
+                && point.state.since < tie.switched_at + grid::PERIOD
+            {
+                point.state.since = point.state.since.min(tie.switched_at);
+            }
+        }
     }
 
     /// A closing that was seen is reported whatever the registry said last, which may be old news.
@@ -66,14 +102,14 @@ impl State {
                 true => state.since,
                 false => setting.start,
             };
-            let is_news = |it: &Switch| state.is_on && (was_known || it.feeder != *feeder);
+            let is_later = !setting.is_live || at > setting.ties[name].switched_at;
+            let is_news =
+                |it: &Switch| state.is_on && (was_known || it.feeder != *feeder && is_later);
             self.own_switch(name, at).filter(is_news)
         });
         self.queue_switches(switch);
     }
 
-    /// Reports a closing whose opening was missed, and settles a dispute. A state that is only repeated
-    /// keeps its date, so neighbours can't trade a section for ever.
     pub(super) fn claim_ties(&mut self) {
         let settled = |it: &&Setting| it.is_live && !self.awaits_switch(it);
         let Some(setting) = self.heard.as_ref().filter(settled) else {
@@ -81,19 +117,40 @@ impl State {
         };
         let claims = setting.ties.iter().filter_map(|(name, tie)| {
             let (state, is_vouched_for) = self.tie_state(name, setting)?;
-            let at = match tie.disputed {
-                true => state.confirmed,
-                false => state.since,
-            };
-            let is_news = state.is_on && is_vouched_for && at > tie.switched_at;
-            (self.own_switch(name, at))
-                .filter(|it| is_news && (tie.disputed || it.feeder != tie.feeder))
+            let (feeder, at) = self.claim(tie, state).filter(|_| is_vouched_for)?;
+            Some(Switch {
+                feeder: feeder.clone(),
+                ..self.own_switch(name, at)?
+            })
         });
         self.queue_switches(Vec::from_iter(claims));
     }
 
+    /// What a valid point has to report. A state that is only repeated keeps its date, so neighbours can't trade
+    /// a section for ever.
+    fn claim<'a>(&'a self, tie: &'a Tie, state: PointState) -> Option<(&'a String, Timestamp)> {
+        let (own, last) = (self.own_id()?, tie.switched_at);
+        let other = [&tie.feeder, &tie.neighbour]
+            .into_iter()
+            .find(|it| *it != own)?;
+        let (is_later, has_stayed) = (state.since > last, state.confirmed > last);
+        match (state.is_on, tie.disputed, objector(tie)) {
+            // Each side has said that it is closed, and this one no longer is.
+            (false, _, Some(_)) => Some((other, state.since.max(last + JUST))),
+            (false, _, None) => None,
+            (true, false, _) if tie.feeder == *own => None,
+            (true, true, None) => has_stayed.then_some((own, state.confirmed)),
+            // Its opening was missed.
+            (true, ..) if is_later => Some((own, state.since)),
+            (true, true, Some(_)) => None,
+            (true, false, _) => {
+                (has_stayed && self.time() > last + TRANSFER).then(|| (own, last - JUST))
+            }
+        }
+    }
+
     /// When a source last showed a closing that is being reported. No document says when that came.
-    pub(super) fn last_shown(&self, switch: &Switch) -> Option<jiff::Timestamp> {
+    pub(super) fn last_shown(&self, switch: &Switch) -> Option<Timestamp> {
         let setting = self.heard.as_ref().filter(|it| it.is_live)?;
         let is_own = |id: &PointId| (id.kind, &id.name) == (PointKind::Tie, &switch.tie);
         let points = self.record.points.states.iter().filter(|it| is_own(it.0));

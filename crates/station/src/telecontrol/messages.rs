@@ -99,6 +99,9 @@ pub struct PointReading {
     /// Whether that is from its disk, which may be behind what it has told before.
     #[serde(default)]
     pub is_recalled: bool,
+    /// Whether the gateway has had the other state before it. Otherwise its `since` is only a first look.
+    #[serde(default)]
+    pub has_moved: bool,
 }
 
 /// This and the next two are also stored in the area's journal, where no field can be added.

@@ -62,9 +62,11 @@ impl Points {
                     || point.bringer == told.gateway && !reading.is_recalled
                     || reading.is_believed && point.state.confirmed > now + MOST_AHEAD
             };
-            if let Some(state) = reading.last.filter(is_later) {
+            if let Some(mut state) = reading.last.filter(is_later) {
                 if state.is_on != point.state.is_on {
                     moved.push((reading.id.clone(), true));
+                } else if !reading.has_moved {
+                    state.since = state.since.min(point.state.since);
                 }
                 (point.state, point.bringer) = (state, told.gateway.clone());
             }
@@ -176,6 +178,7 @@ fn a_point_outlasts_its_gateway_though_another_left_it_unused_before_it_had_a_st
         }),
         is_believed: true,
         is_recalled: false,
+        has_moved: true,
     };
     let reader = told("reader", vec![open], vec![]);
     let other = told("other", vec![], vec![id.clone()]);

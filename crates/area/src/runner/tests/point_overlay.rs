@@ -43,6 +43,7 @@ impl Rig {
             }),
             is_believed: true,
             is_recalled: false,
+            has_moved: true,
         }
     }
 
