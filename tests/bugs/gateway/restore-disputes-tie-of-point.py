@@ -1,9 +1,11 @@
 """Neighbours that repeat two lost switches after a restore don't dispute their tie, whichever starts first.
 
 `u` takes the plant, and reports that in `ties.csv`. `t` takes it back, which only its point shows, and that point then
-turns invalid. The registry is restored from before the first switch, and `t` starts first. With `--control`, `u` does.
+turns invalid. The registry is restored from before both, and `t` starts first. With `--control`, `u` does. With `--second`, the
+backup already has `u` as the feeder, by an earlier report.
 """
 
+import sys
 import time
 
 from harness import CONTROL, main, until
@@ -23,7 +25,8 @@ def check():
     tie = lambda: x.view("u").ties["hydro"]
     source.set(10, False)
     time.sleep(2)
-    x.take_hydro("u")
+    if "--second" in sys.argv:
+        x.take_hydro("u")
     x.flexgate("admin", "back-up", x.state(x.leader()), "backup")
     time.sleep(2)
     x.take_hydro("u")
@@ -40,7 +43,9 @@ def check():
         x.start_areas(area)
         time.sleep(8)
     is_agreed = lambda: (tie().feeder, tie().disputed) == ("t", False)
-    return bool(until(is_agreed, 30)), f"the registry has {tie().feeder}, disputed: {tie().disputed}"
+    return bool(
+        until(is_agreed, 30)
+    ), f"the registry has {tie().feeder}, disputed: {tie().disputed}"
 
 
 main(check)

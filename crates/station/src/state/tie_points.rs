@@ -117,7 +117,11 @@ impl State {
         };
         let claims = setting.ties.iter().filter_map(|(name, tie)| {
             let (state, is_vouched_for) = self.tie_state(name, setting)?;
-            let (feeder, at) = self.claim(tie, state).filter(|_| is_vouched_for)?;
+            // A restored registry may lack a closing that was seen before the point turned invalid.
+            let is_lost = state.is_on && state.since > tie.switched_at && !tie.disputed;
+            let (feeder, at) = self
+                .claim(tie, state)
+                .filter(|_| is_vouched_for || is_lost)?;
             Some(Switch {
                 feeder: feeder.clone(),
                 ..self.own_switch(name, at)?
