@@ -29,6 +29,8 @@ It first failed on 7 of 60 seeds, and then on more. That led to one change in th
 test, which judged old lists as new at a start, and didn't know the manual's rule that a list which comes during a hold speaks for all of its rows. That rule stays weak against a feed
 that repeats stale rows, but nothing tells such a feed from an operator. 150 seeds then passed, with 2,961 checks that had outputs and 1,658 that held.
 
+Each of four faults that we planted failed it within its 40 seeds: no merging, no lapse, no memory at the gateway, and rows dated by when they come into force.
+
 It lets an area hold for any row that differs from an invalid point. The area's own tests pin which of those orders are clear.
 
 ## Ties

@@ -12,6 +12,7 @@ use protocol::Transport;
 use protocol::pair::Link;
 use serde::de::DeserializeOwned;
 use station::telecontrol::{Request, local_address};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 /// An area has two, and while it moves, one that joins and one that leaves.
@@ -21,7 +22,8 @@ pub enum Route {
     /// By the area's own key. The first copy is this machine's.
     Fixed {
         link: Link,
-        state: PathBuf,
+        /// It is locked while it is looked up, so a disk that hangs holds one thread, and not the gateway's own.
+        state: Arc<tokio::sync::Mutex<PathBuf>>,
         peers: Vec<String>,
     },
     /// By the pool's key. Each place is for one machine that has a copy, for as long as it does.
@@ -41,7 +43,7 @@ impl Route {
     pub fn new(site: &station::Config, peers: Vec<String>) -> Result<Self> {
         Ok(Self::Fixed {
             link: Link::new(&site.registry.identity)?,
-            state: site.state.clone(),
+            state: Arc::new(site.state.clone().into()),
             peers,
         })
     }
@@ -128,7 +130,11 @@ impl Route {
             }
             Self::Fixed { link, state, peers } => {
                 let address = match copy {
-                    0 => local_address(state).context("its state folder")?,
+                    0 => {
+                        let state = state.clone().lock_owned().await;
+                        let found = spawn_blocking(move || local_address(&state)).await?;
+                        found.context("its state folder")?
+                    }
                     _ => peers[copy - 1].clone(),
                 };
                 let method = match request {

@@ -117,10 +117,19 @@ pub fn draft(config: &Config, extras: &[Extra]) -> Result<String> {
     let (mut problems, file) = (Vec::new(), config.points.display());
     let sites = sites::find(config, &mut problems)?;
     ensure!(problems.is_empty(), problems.join("\n"));
-    let names = sites
-        .into_iter()
-        .map(|(id, site)| Ok((id.clone(), site.names(&id)?)));
-    let names = names.collect::<Result<_>>()?;
+    let (mut names, mut left_out) = (BTreeMap::new(), String::new());
+    for (id, site) in sites {
+        let is_pooled = matches!(site, Site::Pooled(_));
+        match site.names(&id) {
+            // It may have been stopped, and a later draft adds its rows.
+            Err(error) if is_pooled => left_out += &format!("\nleft out: {error:#}"),
+            own => drop(names.insert(id, own?)),
+        }
+    }
+    ensure!(
+        !names.is_empty() || left_out.is_empty(),
+        "no area answers{left_out}"
+    );
     let old = config
         .points
         .try_exists()?
@@ -128,7 +137,7 @@ pub fn draft(config: &Config, extras: &[Extra]) -> Result<String> {
         .transpose()?;
     let (bytes, count) = points::draft(old.as_ref().map(|it| &it.0), &names, extras)?;
     if count == 0 {
-        return Ok(format!("{file} lacks nothing"));
+        return Ok(format!("{file} lacks nothing{left_out}"));
     }
     let save = || {
         let path = config
@@ -143,5 +152,5 @@ pub fn draft(config: &Config, extras: &[Extra]) -> Result<String> {
         disk::replace(&disk, &name, &bytes)
     };
     save().with_context(|| format!("{file} can't be written"))?;
-    Ok(format!("{file}: new addresses: {count}"))
+    Ok(format!("{file}: new addresses: {count}{left_out}"))
 }

@@ -172,18 +172,38 @@ impl Output {
         format!("{}]}}", String::from_utf8_lossy(&self.json_head()))
     }
 
+    /// All of `devices.csv`, for outputs that follow no schedule.
+    fn marked_day(&self) -> io::Result<Vec<u8>> {
+        let mut table = Writer::new(Vec::new(), &[&COLUMNS[..], &[UNSCHEDULED]].concat())?;
+        for (period, outputs) in self.outputs.iter().enumerate() {
+            for (id, output) in self.devices.iter().zip(outputs) {
+                let numbers = rounded(*output).into_iter().chain([1.0]).map(Cell::Number);
+                let keys = [Cell::Time(self.time(period)), Cell::Text(id)];
+                table.row(keys.into_iter().chain(numbers))?;
+            }
+        }
+        table.finish()
+    }
+
     /// The other files, under names with this `ending`, for [`finish_day`].
     pub fn draft_day(&self, folder: &Path, ending: &str) -> io::Result<[Draft; 2]> {
         let head = self.json_head();
         let mut json = Draft::new(folder, JSON, ending, &head)?;
-        let mut table = Draft::new(folder, DEVICES, ending, HEADER.as_bytes())?;
+        let marked = self
+            .is_unscheduled()
+            .then(|| self.marked_day())
+            .transpose()?;
+        let head_of_table = marked.as_deref().unwrap_or(HEADER.as_bytes());
+        let mut table = Draft::new(folder, DEVICES, ending, head_of_table)?;
         let mut rows = Rows::new(&self.devices)?;
         for (draft, bytes) in [&table, &json].into_iter().zip(rows.usual_most()) {
             draft.reserve(bytes * self.outputs.len() + head.len());
         }
         for (period, outputs) in self.outputs.iter().enumerate() {
             let [lines, list] = rows.render(self.time(period), outputs);
-            table.file.write_all(lines)?;
+            if marked.is_none() {
+                table.file.write_all(lines)?;
+            }
             json.file.write_all(&list[usize::from(period == 0)..])?;
         }
         json.file.write_all(b"]}")?;
