@@ -22,6 +22,26 @@ tests:
           - labels: ALERTS{alertname="FlexgateMachineLost",alertstate="firing",machine="m2",severity="warning"}
             value: 1
 
+  - name: a machine that is cut off is one alert too
+    interval: 1m
+    input_series:
+      - { series: 'up{job="flexgate-pool",instance="m1"}', values: 1x30 }
+      - { series: 'flexgate_pool_machine_up{instance="m1",machine="m1"}', values: 1x30 }
+      - { series: 'flexgate_pool_machine_up{instance="m1",machine="m2"}', values: 1x30 }
+      - { series: 'flexgate_pool_machine_up{instance="m1",machine="m3"}', values: 0x30 }
+      - { series: 'flexgate_pool_machine_up{instance="m2",machine="m1"}', values: 1x30 }
+      - { series: 'flexgate_pool_machine_up{instance="m2",machine="m2"}', values: 1x30 }
+      - { series: 'flexgate_pool_machine_up{instance="m2",machine="m3"}', values: 0x30 }
+      - { series: 'flexgate_pool_machine_up{instance="m3",machine="m1"}', values: 0x30 }
+      - { series: 'flexgate_pool_machine_up{instance="m3",machine="m2"}', values: 0x30 }
+      - { series: 'flexgate_pool_machine_up{instance="m3",machine="m3"}', values: 1x30 }
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: ALERTS{alertname="FlexgateMachineLost",alertstate="firing",machine="m3",severity="warning"}
+            value: 1
+
   - name: a drained machine may be stopped
     interval: 1m
     input_series:

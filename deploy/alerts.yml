@@ -2,9 +2,20 @@
 groups:
   - name: flexgate-pool
     rules:
+      # A machine that hears only itself is the one that is lost, unless no two hear each other.
+      - record: machine:flexgate_pool_machine_lost
+        expr: |
+          min by (machine) (
+            flexgate_pool_machine_up and on (instance) sum by (instance) (flexgate_pool_machine_up) > 1
+          ) == 0
+          or (
+            min by (machine) (flexgate_pool_machine_up) == 0
+            unless on () sum by (instance) (flexgate_pool_machine_up) > 1
+          )
+
       - alert: FlexgateMachineLost
         expr: |
-          min by (machine) (flexgate_pool_machine_up) == 0
+          machine:flexgate_pool_machine_lost
           unless on (machine) max by (machine) (flexgate_pool_machine_drained) == 1
         for: 30s
         labels: { severity: warning }
@@ -41,7 +52,7 @@ groups:
               max by (area) (max_over_time(flexgate_pool_area_runs[1h])) * 0
               unless on (area) flexgate_pool_area_runs
             )
-            and on () count(min by (machine) (flexgate_pool_machine_up) == 0) > 1
+            and on () count(machine:flexgate_pool_machine_lost) > 1
           )
         for: 1m
         labels: { severity: critical }
@@ -65,7 +76,7 @@ groups:
       - alert: FlexgateAreaWithoutStandby
         expr: |
           max by (area, machine) (flexgate_pool_area_has_standby) == 0
-          unless on (machine) min by (machine) (flexgate_pool_machine_up) == 0
+          unless on (machine) machine:flexgate_pool_machine_lost
         for: 10m
         labels: { severity: warning }
         annotations:

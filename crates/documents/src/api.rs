@@ -28,13 +28,22 @@ const TOKEN_CHECK: Duration = Duration::from_secs(2);
 /// Reads the token in `state`. If it is missing or damaged, makes one that only its owner can read.
 pub fn token(state: &Path) -> io::Result<String> {
     let saved = RealDisk::open(state)?.read(TOKEN_FILE)?.unwrap_or_default();
-    let saved = saved.trim_ascii();
-    if !saved.is_empty() && saved.iter().all(|byte| (b' '..=b'~').contains(byte)) {
-        return Ok(String::from_utf8_lossy(saved).into());
+    if let Some(token) = parse_token(&saved) {
+        return Ok(token);
     }
     let token = format!("{:032x}", rand::random::<u128>());
     save_token(state, &token)?;
     Ok(token)
+}
+
+/// An editor may have added a byte-order mark and a line end.
+pub fn parse_token(saved: &[u8]) -> Option<String> {
+    let saved = saved
+        .strip_prefix("\u{feff}".as_bytes())
+        .unwrap_or(saved)
+        .trim_ascii();
+    let is_plain = !saved.is_empty() && saved.iter().all(|byte| (b' '..=b'~').contains(byte));
+    is_plain.then(|| String::from_utf8_lossy(saved).into())
 }
 
 /// Writes the token again whenever its file has gone, as when `state` is emptied.

@@ -20,18 +20,23 @@ pub fn read_config(area: &Path) -> Result<Config> {
     Ok(config)
 }
 
-/// Whether it has the identity of an area whose own folder stands beside it, as a backup has.
-fn is_spare(folder: &Path, name: &str) -> bool {
+pub fn is_rehearsal(area: &Path) -> Option<bool> {
+    Some(read_config(area).ok()?.registry.rehearsal)
+}
+
+/// Whether it has the identity of an area whose own folder stands beside it or `is_elsewhere`, as a backup has.
+pub fn is_spare(folder: &Path, name: &str, is_elsewhere: impl Fn(&str) -> bool) -> bool {
     let id = || {
         let config = read_config(&folder.join(name)).ok()?;
         Some(config.registry.identity.holder().ok()?.identity.name)
     };
-    id().is_some_and(|id| id != name && folder.join(id).join(CONFIG).is_file())
+    let has_folder = |id: &str| folder.join(id).join(CONFIG).is_file() || is_elsewhere(id);
+    id().is_some_and(|id| id != name && has_folder(&id))
 }
 
 /// The folders in `folder` that have a config, in order, but for spare copies.
 pub fn areas_in(folder: &Path) -> Result<Vec<String>> {
-    let names = areas_but(folder, |_| false)?;
+    let names = areas_but(folder, |_| false, |_| false)?;
     ensure!(
         !names.is_empty(),
         "no folder in {} has a {CONFIG}",
@@ -40,7 +45,11 @@ pub fn areas_in(folder: &Path) -> Result<Vec<String>> {
     Ok(names)
 }
 
-pub fn areas_but(folder: &Path, is_known: impl Fn(&str) -> bool) -> Result<Vec<String>> {
+pub fn areas_but(
+    folder: &Path,
+    is_known: impl Fn(&str) -> bool,
+    is_elsewhere: impl Fn(&str) -> bool,
+) -> Result<Vec<String>> {
     let entries = folder.read_dir();
     let entries = entries.with_context(|| folder.display().to_string())?;
     let names = entries.flatten().map(|it| it.file_name().into_string());
@@ -48,7 +57,7 @@ pub fn areas_but(folder: &Path, is_known: impl Fn(&str) -> bool) -> Result<Vec<S
         !name.starts_with('.')
             && !is_known(name)
             && folder.join(name).join(CONFIG).is_file()
-            && !is_spare(folder, name)
+            && !is_spare(folder, name, &is_elsewhere)
     };
     let mut names = Vec::from_iter(names.flatten().filter(is_area));
     names.sort();

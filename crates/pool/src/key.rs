@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use documents::api::TOKEN_FILE;
+use documents::api::{TOKEN_FILE, parse_token};
 use protocol::pair::Stream;
 use protocol::pki;
 use rustls::AlertDescription::NoApplicationProtocol;
@@ -70,10 +70,24 @@ impl Key {
     /// The API's. Unless the folder has one, it comes from the key, so that every machine has the same.
     pub fn token(&self, folder: &Path) -> Result<String> {
         let file = folder.join(TOKEN_FILE);
-        if !std::fs::read(&file).is_ok_and(|it| !it.trim_ascii().is_empty()) {
+        let saved = std::fs::read(&file).or_else(|error| match error.kind() {
+            std::io::ErrorKind::NotFound => Ok(Vec::new()),
+            _ => Err(error),
+        });
+        let saved = saved.with_context(|| file.display().to_string())?;
+        if let Some(token) = parse_token(&saved) {
+            return Ok(token);
+        } else if saved.trim_ascii().is_empty() {
             pki::write_private(&file, format!("{}\n", self.secret).as_bytes())?;
+        } else {
+            // The token that it was meant to replace may have been given away.
+            tracing::error!(
+                "{} is not plain ASCII, so this machine's API takes no token",
+                file.display()
+            );
+            return Ok(format!("{:032x}", rand::random::<u128>()));
         }
-        Ok(documents::api::token(folder)?)
+        Ok(self.secret.to_string())
     }
 
     pub async fn connect(&self, stream: Stream) -> Result<Stream> {

@@ -174,8 +174,14 @@ impl Peers {
         let request = http::get(&format!("{REPORT}/{seen}"));
         let body = http::read(self.send(machine, Lane::Reports, request).await?).await?;
         let report: Option<Report> = http::decode(&body)?;
-        for Report { machine: name, .. } in report.iter() {
+        if let Some(report) = &report {
+            let (name, view) = (&report.machine, self.view.borrow());
             ensure!(name == machine, "{name} answers at its address");
+            let own = view.machines.get(&view.own).filter(|_| view.own != machine);
+            ensure!(
+                !own.is_some_and(|it| it.report.is_of_other_cluster(report)),
+                "one of these two machines has a rehearsal's areas, and the other live ones"
+            );
         }
         Ok(report)
     }

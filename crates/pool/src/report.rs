@@ -1,6 +1,6 @@
 //! What an area tells its machine, and a machine the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use station::state::Homes;
@@ -40,6 +40,8 @@ pub struct Copy {
     /// While it has a process that has started.
     pub standing: Option<Standing>,
     pub has_process: bool,
+    /// Whether its config is for a rehearsal, if that can be read.
+    pub is_rehearsal: Option<bool>,
     /// Why its last process ended, until the next has started.
     pub failure: Option<String>,
     /// Whether its machine is moving it, and why the last try failed.
@@ -59,4 +61,15 @@ pub struct Report {
     pub speed: Option<Speed>,
     pub copies: BTreeMap<String, Copy>,
     pub orders: Orders,
+}
+
+impl Report {
+    /// Whether one machine has only live areas, and the other only a rehearsal's. A rehearsal's folder is a copy, with
+    /// the live pool's key and addresses.
+    pub fn is_of_other_cluster(&self, other: &Self) -> bool {
+        let kinds =
+            |it: &Self| BTreeSet::from_iter(it.copies.values().flat_map(|it| it.is_rehearsal));
+        let (own, other) = (kinds(self), kinds(other));
+        !own.is_empty() && !other.is_empty() && own.is_disjoint(&other)
+    }
 }

@@ -64,7 +64,7 @@ impl Inlet<'_> {
             if !(answers.iter().flatten()).any(|it| matches!(it, Answer::Elsewhere(_))) {
                 return Ok(answers);
             }
-            may_be_plain = true;
+            (may_be_plain, delivery.numbers) = (true, Vec::new());
         }
         let cause = "others of that name kept coming first, so send it again, or number it";
         Err(Answer::Unsaved(cause.into()))

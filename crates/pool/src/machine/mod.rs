@@ -243,20 +243,29 @@ impl Machine {
         let orders =
             orders.inspect_err(|error| tracing::error!("the pool's orders are lost here: {error}"));
         let orders: Orders = orders.ok().flatten().unwrap_or_default();
-        let view = View {
+        let mut view = View {
             own: name.clone(),
             orders: orders.clone().into(),
             ..View::default()
         };
         // Its first report must not say that it lacks them.
-        let areas = crate::folders::areas_but(&folder, |_| false)?.into_iter();
+        let areas = crate::folders::areas_but(&folder, |_| false, |_| false)?.into_iter();
+        let copy = |area: String| {
+            let copy = Copy {
+                is_rehearsal: crate::folders::is_rehearsal(&folder.join(&area)),
+                ..Copy::default()
+            };
+            (area, copy)
+        };
         let report = Report {
             machine: name.clone(),
             version: (rand::random::<u64>() >> 1) + 1,
-            copies: areas.map(|it| (it, Copy::default())).collect(),
+            copies: areas.map(copy).collect(),
             orders,
             ..Report::default()
         };
+        // The others' first reports are compared with it.
+        view.machines.entry(name.clone()).or_default().report = report.clone().into();
         Ok(Arc::new(Self {
             saved: view.orders.clone().into(),
             peers: Peers::new(key, settings, view),

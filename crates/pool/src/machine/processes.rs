@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Machine, Membership, Seat};
-use crate::folders::{CONFIG, areas_but, read_config};
+use crate::folders::{CONFIG, areas_but, is_rehearsal, is_spare, read_config};
 use crate::parcel::{self, LEFT, RETIRED};
 use crate::peers::Lane;
 use crate::placement::Layout;
@@ -68,7 +68,11 @@ impl Machine {
         };
         let (mut kept, mut running) = (BTreeSet::<String>::new(), FuturesUnordered::new());
         let keep = async |area: String| {
-            self.change_report(|it| it.copies.insert(area.clone(), Default::default()).is_none());
+            self.change_report(|it| {
+                let is_new = !it.copies.contains_key(&area);
+                it.copies.entry(area.clone()).or_default();
+                is_new
+            });
             self.keep_area(program, &area, &nursery).await;
             self.change_report(|it| it.copies.remove(&area).is_some());
             area
@@ -84,9 +88,10 @@ impl Machine {
             let (folder, known) = (self.folder.clone(), kept.clone());
             let look = async move {
                 _ = timeout(RESTART_AFTER, self.arrived.notified()).await;
+                let is_elsewhere = self.pool_has();
                 blocking(move || {
                     parcel::prune(&folder);
-                    areas_but(&folder, |it| known.contains(it)).unwrap_or_default()
+                    areas_but(&folder, |it| known.contains(it), is_elsewhere).unwrap_or_default()
                 })
                 .await
             };
@@ -100,11 +105,28 @@ impl Machine {
         }
     }
 
+    fn pool_has(&self) -> impl Fn(&str) -> bool + use<> {
+        let view = self.view();
+        move |area| view.copies(area).next().is_some()
+    }
+
+    /// Whether its folder is still an area's.
+    async fn look_at(&self, area: &str) -> bool {
+        let (top, name, is_elsewhere) = (self.folder.clone(), area.to_owned(), self.pool_has());
+        let look = move || {
+            let own = top.join(&name);
+            let is_area = own.join(CONFIG).is_file() && !is_spare(&top, &name, is_elsewhere);
+            (is_area, is_rehearsal(&own))
+        };
+        let (is_area, is_rehearsal) = blocking(look).await;
+        self.change_copy(area, |it| it.is_rehearsal = is_rehearsal);
+        is_area
+    }
+
     /// Returns once its folder has gone.
     async fn keep_area(&self, program: &Path, area: &str, nursery: &Nursery) {
-        let folder = self.folder.join(area);
         self.place_if_new(area, nursery).await;
-        while folder.join(CONFIG).is_file() {
+        while self.look_at(area).await {
             let order = self.view().orders.of_area(area).clone();
             let outcome = match order {
                 Order::Stop | Order::Retire => self.stop(area, order).await,
@@ -113,6 +135,8 @@ impl Machine {
                     Ok(End::Ordered | End::Regrouped) => Ok(()),
                     Ok(End::Exited) => {
                         sleep(RESTART_AFTER).await;
+                        // Its config may have been completed only now.
+                        self.place_if_new(area, nursery).await;
                         continue;
                     }
                     Err(error) => Err(error.context("its process can't be run")),

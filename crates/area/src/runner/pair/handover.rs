@@ -148,7 +148,8 @@ impl StationRunner {
                     .wait_for(|it| it.fault.is_some() || !it.refused.is_empty())
                     .await;
             } else if since.get_or_insert_with(Instant::now).elapsed() >= UNFIT_FOR
-                && lock(&pair.gave_way_at).is_none_or(|it| it.elapsed() > REST)
+                && (self.is_out_of_reach()
+                    || lock(&pair.gave_way_at).is_none_or(|it| it.elapsed() > REST))
                 && let Ok(Ok(())) =
                     timeout(UNFIT_FOR, pair.give_way(token, self.is_out_of_reach())).await
             {
