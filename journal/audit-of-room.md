@@ -36,3 +36,12 @@ The fleet is 3,800 areas on `case2869_pegase`, from `bench/national_fleet.py --s
 
 The audit found no branch short there, so the solve's own estimates were enough. **The two further solves are for voltages.** The room is foreseen from one period in six, but whether a generator is at its limit of Q changes from period to period. The first schedule left nine buses short, by 0.002 pu at most, the second two, and the third none.
 Each further solve took 8 steps, against the first one's 32. A rehearsal makes them before the gate. Foreseeing the room from the neighbouring periods too is untried.
+
+**A load error that all areas share** costs this, beside the old rule for independent ones (`Rules::are_loads_independent`). Each is one run of `replay`, with no ramps or contingencies.
+
+| fleet | independent | shared | dearer by |
+| --- | --- | --- | --- |
+| `generate --areas 24 --seed 381 --buses 30-60`, on its own grid | 324,933 | 326,201 | 0.39% |
+| The 3,800 areas above | 33,764,654 | 33,776,371 | 0.035% |
+
+A generated fleet of 380, where room costs most, wasn't measured.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** Loads' errors were added as if independent, which they aren't in a cold snap.
 - **Fix:** They add in full. The old rule is the optimiser's switch `Rules::are_loads_independent`, which is off.
 - **Cost:** Dearer days. The figures are with [the audit](../audit-of-room.md).
-- **Test:** `misses_add_in_full_unless_many_areas_loads_are_said_to_be_independent` in `crates/optimiser/tests/day/misses.rs`. Its line was loaded to 70.1 MVA of 80 before, with 18 to be missed.
+- **Test:** `tests/bugs/schedules/shared-load-error-gets-no-room.py`, in which the line reached 106.0% before and 95.0% now, and `misses_add_in_full_unless_many_areas_loads_are_said_to_be_independent` in `crates/optimiser/tests/day/misses.rs`.

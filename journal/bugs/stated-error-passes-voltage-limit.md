@@ -9,4 +9,4 @@ State: fixed. Rank 1.
 - **Cost:** That entry has the figures.
 - **Second fix:** That check took a generator to hold its bus even at a limit of Q, gave no room for a tolerance with no stated error, and let the effects within each of 32 groups of buses cancel. [The audit](../audit-of-room.md) replaces it. It has each bus's own shares, counts tolerances, and runs AC power flows with limits on Q.
 - **Test:** `crates/optimiser/tests/day/voltages.rs`, against a power flow of its own. Its solve in haste gives the schedule of before, and shows the voltage past its limit.
-  `a_generator_at_its_limit_of_q_holds_no_voltage` and `a_tolerance_alone_gets_room` there show the second fix.
+  `a_generator_at_its_limit_of_q_holds_no_voltage` and `a_tolerance_alone_gets_room` there show the second fix. So does `tests/bugs/schedules/stated-error-passes-voltage-limit.py`, with and without `--tolerance`, whose bus fell to 0.9155 pu before, with no alarm.

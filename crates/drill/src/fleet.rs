@@ -264,6 +264,31 @@ pub fn read_table<T>(
     columns: &[&str],
     parse: impl FnMut(Row) -> grid::Result<T>,
 ) -> grid::Result<Option<Vec<T>>> {
+    read_rows(
+        file,
+        |name, bytes| Table::parse_list(name, bytes, columns, &[]),
+        parse,
+    )
+}
+
+/// The same for a file that the product wrote, which may have any other columns.
+pub fn read_output<T>(
+    file: &Path,
+    columns: &[&str],
+    parse: impl FnMut(Row) -> grid::Result<T>,
+) -> grid::Result<Option<Vec<T>>> {
+    read_rows(
+        file,
+        |name, bytes| Table::parse(name, bytes, columns),
+        parse,
+    )
+}
+
+fn read_rows<T>(
+    file: &Path,
+    table: impl FnOnce(&str, &[u8]) -> grid::Result<Table>,
+    parse: impl FnMut(Row) -> grid::Result<T>,
+) -> grid::Result<Option<Vec<T>>> {
     if !file.exists() {
         return Ok(None);
     }
@@ -271,6 +296,6 @@ pub fn read_table<T>(
     if bytes.trim_ascii().is_empty() {
         return Ok(Some(Vec::new()));
     }
-    let table = Table::parse_list(&file.to_string_lossy(), &bytes, columns, &[])?;
+    let table = table(&file.to_string_lossy(), &bytes)?;
     table.rows().map(parse).collect::<Result<_, _>>().map(Some)
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use grid::Complex;
 use jiff::Timestamp;
 
-use crate::fleet::read_table;
+use crate::fleet::read_output;
 
 const END_COLUMNS: [[&str; 2]; 2] = [["p_low_mw", "q_low_mvar"], ["p_high_mw", "q_high_mvar"]];
 
@@ -28,7 +28,7 @@ impl Outputs {
     /// There are none if the file is missing, or has no rows and so tells the area to hold.
     pub fn read(file: &Path) -> grid::Result<Vec<Self>> {
         let (mut periods, mut time_cell) = (Vec::<Self>::new(), String::new());
-        read_table(file, &["time", "id", "p_mw", "q_mvar"], |row| {
+        read_output(file, &["time", "id", "p_mw", "q_mvar"], |row| {
             if periods.is_empty() || row.text("time") != time_cell {
                 periods.push(Self {
                     time: row.time("time")?,

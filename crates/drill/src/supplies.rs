@@ -8,7 +8,7 @@ use promises::Supply;
 use protocol::Client;
 use summary::{FallbackReason, Schedule};
 
-use crate::fleet::read_table;
+use crate::fleet::read_output;
 
 /// By area. Only a scheduler may read the voltages.
 pub async fn of_dropped(
@@ -36,7 +36,7 @@ pub async fn of_dropped(
         "angle_degrees",
         "price_per_mwh",
     ];
-    let voltages = read_table(&outputs.path().join("buses.csv"), &columns, |row| {
+    let voltages = read_output(&outputs.path().join("buses.csv"), &columns, |row| {
         Ok((
             (row.time("time")?, row.whole_number("bus")?),
             row.number("voltage_pu")?,

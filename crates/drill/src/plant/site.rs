@@ -19,7 +19,7 @@ use super::stores::{Bank, Store, stores_of};
 use super::{Plant, Seen, Told, lock, news};
 use crate::events::Node;
 use crate::files;
-use crate::fleet::read_table;
+use crate::fleet::read_output;
 use crate::layout::{INPUT, Layout, OUTPUTS, SLOW, STATE, TOLD};
 use crate::outputs::Outputs;
 use crate::sender::Sent;
@@ -270,7 +270,7 @@ impl Site {
         {
             return Ok(());
         }
-        let setpoints = read_table(&folder.join("setpoints.csv"), &["time"], |row| {
+        let setpoints = read_output(&folder.join("setpoints.csv"), &["time"], |row| {
             Ok((
                 row.time("time")?,
                 [row.number("p_mw")?, row.number("q_mvar")?],
