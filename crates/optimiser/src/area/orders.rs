@@ -46,7 +46,7 @@ impl AreaSet {
                     grouped(each.into_iter().flatten().collect(), |it| &it.1)
                 };
                 if round == 1 {
-                    let groups = shapes(&|at| with_misses(&sets[at].0.shape, &wanted[at]));
+                    let groups = shapes(&|at| with_misses(sets[at].0, &wanted[at]));
                     for (at, nearest) in crew.map(groups, nearest_mw).into_iter().flatten() {
                         for ([least, most], mw) in wanted[at].iter_mut().zip(nearest) {
                             (*least, *most) = (least.min(mw), most.max(mw));
@@ -94,13 +94,18 @@ fn with_bounds(shape: &Shape, bounds: &Bounds, opening: f64) -> Summary {
 
 /// It has two more columns. One is each period's miss. The other takes the place of stored energy,
 /// which the search for the nearest point holds as high as it can, and is at most minus the misses' price.
-fn with_misses(shape: &Shape, bounds: &Bounds) -> Summary {
+fn with_misses(set: &AreaSet, bounds: &Bounds) -> Summary {
+    // Both need a far end, or the search runs off and loses its digits. The least misses sum to no more than the plan's.
+    let on_plan = set.exchanges_on_plan().zip(bounds);
+    let on_plan = on_plan.map(|(it, [least, most])| (least - it.re).max(it.re - most).max(0.0));
+    let (shape, far) = (&set.shape, 2.0 * on_plan.sum::<f64>() + set.shape.size);
     let (mut summary, miss) = (shape.summary(2), shape.layout.columns.width);
     let (last, width, gain) = (bounds.len() - 1, miss + 2, miss + 1);
     let mut price = vec![(last, gain, 1.0 / MISS_PRICE)];
     for (t, (period, bounds)) in summary.periods.iter_mut().zip(bounds).enumerate() {
         period.columns[2..].fill("other".into());
         period.facets.push(&row(width, miss, -1.0), 0.0);
+        period.facets.push(&row(width, miss, 1.0), far);
         for (sign, max) in sides(*bounds) {
             let terms = vec![(t, 0, sign), (t, miss, -1.0)];
             summary.links.push(Link { terms, max });
@@ -117,6 +122,7 @@ fn with_misses(shape: &Shape, bounds: &Bounds) -> Summary {
             period.facets.push(&row(width, column, sign), 1.0);
         }
     }
+    (summary.periods[last].facets).push(&row(width, gain, -1.0), MISS_PRICE * far);
     summary.periods[last].columns[gain] = super::shape::STORED.into();
     summary.links.push(Link {
         terms: price,
