@@ -29,13 +29,7 @@ pub async fn of_dropped(
     }
     let (header, outputs) = (schedule.header(), tempfile::tempdir()?);
     scheduler::write_outputs(outputs.path(), schedule)?;
-    let columns = [
-        "time",
-        "bus",
-        "voltage_pu",
-        "angle_degrees",
-        "price_per_mwh",
-    ];
+    let columns = ["time", "bus", "voltage_pu"];
     let voltages = read_output(&outputs.path().join("buses.csv"), &columns, |row| {
         Ok((
             (row.time("time")?, row.whole_number("bus")?),

@@ -8,7 +8,7 @@ use summary::Costs;
 use crate::day::{Candidate, Day};
 use crate::incumbent::SAVINGS_LEFT;
 use crate::margin::{Lack, Margins, Shortages, shortages, true_cost, worst_by_branch};
-use crate::network::{Dispatch, Model};
+use crate::network::Model;
 use crate::search::Found;
 use crate::secure::{Losses, report, worth_of_higher_limits};
 use crate::{Area, Ending, Hurry, Outcome, Violations};
@@ -152,8 +152,7 @@ impl Answer {
             false => 0.0,
         };
         let losses = Losses::of(day, &best);
-        let rounding = best.periods.iter().map(Dispatch::for_rounding_at_guards);
-        let guards = best.for_guards() + rounding.sum::<f64>();
+        let guards = best.for_guards();
         let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
         // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.
         let aids = guards - insecurity + best.for_margins();

@@ -66,16 +66,6 @@ impl Dispatch {
         }
     }
 
-    /// The same where only a guard's penalty does.
-    pub fn for_rounding_at_guards(&self) -> f64 {
-        let ([flows, guards], rest) = (self.for_margins, self.rest());
-        let size = (rest - flows).abs();
-        match flows + guards <= size && self.insecurity > size {
-            true => rest - flows,
-            false => 0.0,
-        }
-    }
-
     pub fn charge_insecurity(&mut self, more: f64) {
         self.insecurity += more;
         self.cost += more;

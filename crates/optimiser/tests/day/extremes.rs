@@ -191,9 +191,7 @@ fn no_stated_error_passes_a_limit() {
     for_days(0..60, |seed| kept(&day(seed), &day(seed).solve()));
 }
 
-/// On some of these days the room can't be kept.
 #[test]
-#[ignore = "takes a minute"]
 fn on_hundreds_more_none_is_passed_unsaid() {
     for_days(60..900, |seed| unsaid(&day(seed), &day(seed).solve()));
 }
