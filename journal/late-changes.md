@@ -4,7 +4,7 @@ No schedule may name a stale summary, and no rate of late changes may cost the o
 Solving again after each refreeze kept only the first: with a change every 0.8 s, a tester saw 19 refusals in 120 s, and a skipped cycle.
 We had guessed that one refreeze for each area was bound enough. It is 380 solves.
 
-Only the chosen design was built.
+Only the chosen designs were built.
 
 | option | why not, or why |
 | --- | --- |
@@ -21,3 +21,27 @@ The first version had three mistakes. It [kept the old study of outages](bugs/am
 and to shorten its last uploads it [withheld the grid's own schedule](bugs/late-amendment-drops-ramps.md).
 
 The tester's case, with a deadline of 15 s, was published after 10 s and four refusals.
+
+## A lull
+
+"A try takes only an upload" was the wrong guess. With 3,800 areas an upload takes half a second, and at 13 withdrawals a second [none got through](bugs/storm-after-gate-skips-cycle.md).
+Whatever is made outside the log can be overtaken on its way there, so one side has to wait.
+
+| option | why not, or why |
+| --- | --- |
+| The registry edits the schedule as it takes it | The schedule's ID covers every part, and its findings must say what the edit costs. The ledger has neither the parts nor the grid |
+| Accept a schedule that names a withdrawn summary, and let the area fail it | It breaks promise 3 |
+| Put every area on fallback, at the last | 3,600 areas would lose their setpoints for 200 |
+| The leader keeps withdrawals out of the log for 2 s | A longer upload is still overtaken, a new leader forgets it, and the model check can't reach it |
+| **The ledger puts such writes off, for a time that the scheduler asks for** | Chosen |
+
+We had rejected holding withdrawals back, since "the summary is as stale". So is one that is withdrawn a moment after the schedule, and the area's own verification covers both.
+What matters is that nobody was told that the withdrawal was saved.
+
+A write that is put off changes nothing. Its replica waits for the lull's end, and proposes it again, so clients see only a slow call. Stamps end a lull, but no promise rests on them: `Publish` checks the frozen state as before.
+The scheduler asks for four times its longest failed try, and at least 3 s, since publishing ends the lull anyway. A cycle has 60 s of lulls in all, so a scheduler that can't publish keeps no switch out for good.
+
+| 3,800 areas, 17 withdrawals a second, 30 s to publish | |
+| --- | --- |
+| Before | Skipped, three times of three |
+| With the lull | Published after 13 s, by the first edit, with 203 on fallback |

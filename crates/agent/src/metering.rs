@@ -23,12 +23,18 @@ const LAST_TRIES: usize = 3;
 const ROWS_A_CYCLE: f64 = 10.0 * BATCH as f64;
 /// A call costs as much of that allowance as this many rows.
 const ROWS_A_CALL: usize = 10;
+/// A drift that has grown by this factor doesn't wait for the next reading.
+const DRIFT_IS_NEWS: f64 = 1.25;
 
 /// What the registry has been sent.
 #[derive(Default)]
 pub(super) struct Declared {
     /// The last reading that it answered, and the limits that the area then had.
     last: Option<(Fallback, Option<Limits>)>,
+    /// That of the last day to be certified, since any other may be in the wrong unit.
+    drift_mva: Option<f64>,
+    /// What went with `last`.
+    sent_drift_mva: Option<f64>,
     pace: Pace,
 }
 
@@ -69,8 +75,14 @@ impl<S: Site> Agent<'_, S> {
         }
     }
 
+    /// [`Self::declare_newest`], with the drift of a day that has been certified.
+    pub(super) async fn declare_for(&self, day: &S::Day) -> Result<(), Error> {
+        self.declared.lock().await.drift_mva = self.site.drift_mva(day);
+        self.declare_newest().await
+    }
+
     /// Returns once the registry has the newest usable meter reading.
-    pub(super) async fn declare_newest(&self) -> Result<(), Error> {
+    async fn declare_newest(&self) -> Result<(), Error> {
         let mut declared = self.declared.lock().await;
         let (view, log) = (self.view(), self.site.meter_log());
         let Some(reading) = self.site.fallback(&Setting::of(&view)).await else {
@@ -78,18 +90,19 @@ impl<S: Site> Agent<'_, S> {
         };
         // New limits may let in a reading that the old ones refused.
         let newest = Some((reading.clone(), view.status.terms.limits));
-        if newest == declared.last {
+        let drift_mva = declared.drift_mva;
+        let has_grown = drift_mva > Some(declared.sent_drift_mva.unwrap_or(0.0) * DRIFT_IS_NEWS);
+        if newest == declared.last && !has_grown {
             return Ok(());
         }
         let room = declared.pace.room(view.cycle.number);
         let batch = log.map_or(Vec::new(), |it| it.batch_ending(reading.metered_at, room));
         declared.pace.spent += batch.len().saturating_sub(1) as f64;
         let earlier = batch.clone();
-        let drift_mva = self.site.drift_mva();
         let metering = Metering { earlier, drift_mva };
         let declare = || (self.session).declare_reading(reading.clone(), metering.clone());
         let outcome = persist(declare).await;
-        declared.last = newest;
+        (declared.last, declared.sent_drift_mva) = (newest, drift_mva);
         if let (Some(log), Ok(())) = (log, &outcome) {
             log.sent(&batch, view.status.metered_at.max(reading.metered_at));
         }

@@ -390,8 +390,8 @@ pub trait Site: Send + Sync {
         None
     }
 
-    /// How far its stated forecast errors can now move the exchange, if it knows.
-    fn drift_mva(&self) -> Option<f64> {
+    /// How far its stated forecast errors can move the exchange on that day, if it knows.
+    fn drift_mva(&self, _day: &Self::Day) -> Option<f64> {
         None
     }
 

@@ -32,7 +32,7 @@ impl Entry {
 /// A copy of a command may come at any later time, and does no harm. Add new ones at the end: the log stores the position.
 ///
 /// An entry must always come to what it first did. So a rule that changes gets a new command, and
-/// the `Old` one (of log version 3) or the `V4` to `V7` one is only ever read from a log.
+/// the `Old` one (of log version 3) or the `V4` to `V8` one is only ever read from a log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     Begin(Begin),
@@ -99,8 +99,7 @@ pub enum Command {
     /// With whether its base is the meter's own figure, sections and all.
     Declare(Declare, bool, crate::Metering),
     AddReadings(crate::AddReadings),
-    /// With the ledger's revision before it was first sent.
-    Enrol(Enrol, u64),
+    EnrolV8(Enrol, u64),
     PublishV7(Publish, Particulars),
     Skip(Skip),
     Certify(crate::Certify),
@@ -112,13 +111,17 @@ pub enum Command {
     DoubtTies,
     Deliver(crate::Deliver),
     NoteInputs(crate::NoteInputs),
-    /// With the gate's delay, as its sender saw it.
-    Close(Close, u32),
+    CloseV8(Close, u32),
     ConfirmLeap(crate::ConfirmLeap),
     /// A neighbour's [`Self::Switch`], with when it first had that news.
     SwitchThatCame(String, Switch, Timestamp),
     /// With [`crate::Published::pieces`].
     Publish(Publish, Particulars, Vec<Digest>),
+    /// With the ledger's revision before it was first sent.
+    Enrol(Enrol, u64),
+    /// With the gate's delay, as its sender saw it.
+    Close(Close, u32),
+    Refreeze(crate::Refreeze),
 }
 
 /// Opens cycle 1.
@@ -150,7 +153,7 @@ impl Default for Settings {
 }
 
 /// Adds an area. Enrolling it again changes its operator and terms, and its fallback too unless
-/// its own reading stands, and is within the new limits.
+/// its own reading stands, and is within the new limits. Another operator ends the former one's keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Enrol {
     pub area: String,

@@ -26,7 +26,7 @@ pub struct FrozenArea {
     /// The feeding area of each of its ties.
     pub ties: BTreeMap<String, String>,
     pub terms: Terms,
-    /// The last [`crate::Metering::drift_mva`] that it had declared when the gate closed.
+    /// The last [`crate::Metering::drift_mva`] that it had declared when the gate closed, cut to its connection.
     ///
     /// The binary form is older, and is in saved evidence too. So it leaves this out, and the
     /// ledger stores [`Frozen::drifts`] beside it.

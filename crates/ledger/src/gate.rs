@@ -177,15 +177,14 @@ impl Ledger {
 
     pub(crate) fn close_with_drifts(
         &mut self,
-        close: Close,
-        delay_s: u32,
+        (close, delay_s): (Close, u32),
+        drift_mva: fn(&Self, &str) -> Option<f64>,
         step: &mut Step,
     ) -> Outcome {
         let reply = self.close(close, delay_s, step)?;
-        if let (Reply::Done, Some(frozen)) = (reply, &mut self.frozen) {
-            for (id, area) in &mut frozen.areas {
-                area.drift_mva = self.accounts.declared_drift_mva(id);
-            }
+        if let Some(frozen) = self.frozen.take_if(|_| reply == Reply::Done) {
+            let drifts = Vec::from_iter(frozen.areas.keys().map(|id| drift_mva(self, id)));
+            self.frozen = Some(frozen.with_drifts(drifts));
         }
         Ok(reply)
     }
@@ -430,7 +429,7 @@ impl Ledger {
             area.note_wait(step.at);
         }
         self.overruled.clear();
-        self.minor_refreezes = 0;
+        (self.minor_refreezes, self.lulls) = Default::default();
         let number = cycle.number + 1;
         let ended = Ended {
             cycle,

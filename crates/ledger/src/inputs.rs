@@ -222,6 +222,23 @@ impl Inputs {
         Ok(Reply::Done)
     }
 
+    /// Refuses to number a file that has had its last amendment. Only this version can take the delivery,
+    /// so the log needn't check that again.
+    pub fn check_amendments(&self, deliver: &Deliver) -> Result<(), Refusal> {
+        for (name, _) in deliver.changes.iter().filter(|it| it.1.revision.is_none()) {
+            let standing = self
+                .files
+                .get(name)
+                .map_or(Revision::FIRST, |it| it.revision);
+            require!(
+                standing.amended() > standing,
+                Revision,
+                "{name} is at revision {standing}, which is its last amendment: give it a higher number"
+            );
+        }
+        Ok(())
+    }
+
     fn without_former(&self) -> Self {
         let mut inputs = self.clone();
         (inputs.files.values_mut()).for_each(|file| file.former = Vec::new());

@@ -16,6 +16,7 @@ mod gate;
 mod horizon;
 mod inputs;
 mod lineage;
+mod lull;
 mod old_inputs;
 mod old_rules;
 mod orders;
@@ -55,6 +56,7 @@ pub use inputs::{
     BY_ADMIN, Deliver, Delivered, InputFile, Inputs, LateFile, MAX_INPUT_FILES, MAX_LATE,
 };
 pub use lineage::{Certify, Descendant};
+pub use lull::{LONGEST_LULL, Refreeze};
 pub use old_inputs::{DeliverV7, InputsV7};
 pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use presence::{Attendance, Claim, NoteInputs, Presence, Pulse};
@@ -128,6 +130,7 @@ pub struct Ledger {
     confirmed_leaps: BTreeSet<u64>,
     /// By unconfirmed tie, the last switch that a neighbour has repeated.
     repeated_switches: BTreeMap<String, repeats::Repeated>,
+    lulls: lull::Lulls,
 }
 
 impl Ledger {
@@ -135,6 +138,9 @@ impl Ledger {
     pub fn apply(&mut self, entry: Entry, records: &mut Vec<Record>) -> Outcome {
         if let Some(certificate) = &entry.certificate {
             self.check_certificate(certificate)?;
+        }
+        if self.puts_off(&entry.command, entry.at) {
+            return Ok(Reply::PutOff);
         }
         let mut step = Step {
             at: entry.at,
@@ -201,7 +207,10 @@ impl Ledger {
             Command::SetAlarms(set) => self.set_alarms(set, step),
             Command::Report(report) => self.report(report, step),
             Command::Delay(delay) => self.delay(delay, step),
-            Command::Close(close, delay_s) => self.close_with_drifts(close, delay_s, step),
+            Command::Close(close, delay_s) => {
+                self.close_with_drifts((close, delay_s), Self::possible_drift_mva, step)
+            }
+            Command::Refreeze(order) => self.refreeze_for_lull(order, step),
             Command::Deliver(deliver) => self.deliver(deliver, step),
             Command::Publish(publish, mut particulars, pieces) => {
                 self.waive_late_inputs(&mut particulars, step.at);
@@ -262,6 +271,10 @@ impl Ledger {
             }
             Command::DeliverV7(deliver) => self.deliver_v7(deliver, step),
             Command::NoteInputsV7(note) => self.note_inputs(note, true, step),
+            Command::EnrolV8(enrol, seen) => self.order_enrolment_v8(enrol, seen, step),
+            Command::CloseV8(close, delay_s) => {
+                self.close_with_drifts((close, delay_s), Self::declared_drift_mva_v8, step)
+            }
         }
     }
 }

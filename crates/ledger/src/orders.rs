@@ -28,6 +28,7 @@ impl Command {
             self,
             Enrol(..)
                 | EnrolV6(..)
+                | EnrolV8(..)
                 | SetStanding(..)
                 | SetStandingV5(..)
                 | AddTie(..)
@@ -58,7 +59,28 @@ impl Ledger {
         Ok(reply)
     }
 
+    /// Access goes by an area's name, so a transfer must end the seller's keys.
     pub(crate) fn order_enrolment(&mut self, enrol: Enrol, seen: u64, step: &mut Step) -> Outcome {
+        let (id, buyer) = (enrol.area.clone(), enrol.operator.clone());
+        let sold = self.areas.get(&id).filter(|it| it.operator != buyer);
+        let seller = sold.map(|it| (it.operator.clone(), self.has_lost_its_keys(&id, it)));
+        let reply = self.order_enrolment_v8(enrol, seen, step)?;
+        if let (Reply::Done, Some((seller, false))) = (reply, seller) {
+            self.end_keys(&id, format!("transferred from {seller} to {buyer}"), step)?;
+            // Whoever saved it can't verify a schedule now.
+            let area = self.area_mut(&id)?;
+            area.stale.get_or_insert(FallbackReason::Withdrawn);
+            area.note_wait(step.at);
+        }
+        Ok(reply)
+    }
+
+    pub(crate) fn order_enrolment_v8(
+        &mut self,
+        enrol: Enrol,
+        seen: u64,
+        step: &mut Step,
+    ) -> Outcome {
         let id = enrol.area.clone();
         let is_sold = (self.areas.get(&id)).is_some_and(|it| it.operator != enrol.operator);
         let reply = self.order(self.sparing_reading(enrol)?, seen, step)?;

@@ -9,6 +9,8 @@ pub enum Reply {
     Done,
     /// An earlier entry had already done this, or had settled it.
     Repeat,
+    /// It came during a lull, and has done nothing. Nobody may be answered: propose it again afterwards.
+    PutOff,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

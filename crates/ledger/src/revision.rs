@@ -19,7 +19,9 @@ pub struct Revision {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("`{0}` is not a revision. Write `[EPOCH-]NUMBER[.AMENDMENT]`, each of up to 19 digits")]
+#[error(
+    "`{0}` is not a revision. Write `[EPOCH-]NUMBER[.AMENDMENT]`, each a whole number below 2^64"
+)]
 pub struct BadRevision(String);
 
 impl Revision {
@@ -34,7 +36,7 @@ impl Revision {
         }
     }
 
-    /// Above this one, and below the feed's next.
+    /// Above this one unless that is the last amendment, and below the feed's next.
     #[must_use]
     pub const fn amended(self) -> Self {
         Self {
@@ -49,7 +51,7 @@ impl FromStr for Revision {
 
     fn from_str(text: &str) -> Result<Self, BadRevision> {
         let part = |digits: &str| {
-            let is_plain = digits.len() <= 19 && digits.bytes().all(|it| it.is_ascii_digit());
+            let is_plain = digits.bytes().all(|it| it.is_ascii_digit());
             let value = digits.parse().ok().filter(|_| is_plain);
             value.ok_or_else(|| BadRevision(text.to_owned()))
         };
@@ -104,6 +106,19 @@ mod tests {
     }
 
     #[test]
+    fn every_revision_can_be_read_back() {
+        for part in [10u64.pow(19) - 1, 10u64.pow(19), u64::MAX] {
+            let revision = Revision {
+                epoch: part,
+                number: part,
+                amendment: part,
+            };
+            let amended = revision.amended();
+            assert_eq!(amended.to_string().parse(), Ok(amended));
+        }
+    }
+
+    #[test]
     fn anything_else_is_refused() {
         for text in [
             "",
@@ -114,7 +129,7 @@ mod tests {
             "1.2.3",
             "1e3",
             " 1",
-            "10000000000000000000",
+            "18446744073709551616",
         ] {
             assert!(text.parse::<Revision>().is_err(), "{text}");
         }

@@ -5,10 +5,11 @@ use std::ops::Range;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use crate::area::Area;
 use crate::checks::{MAX_TEXT_BYTES, check_text};
 use crate::outcome::require;
 use crate::record::Step;
-use crate::{EventKind, Ledger, Outcome, Refusal, Reply};
+use crate::{EventKind, Ledger, Outcome, Refusal, Reply, Revoke, Standing};
 
 /// It names the identity, in hex.
 const MAX_NOTICE_BYTES: usize = 2 * MAX_TEXT_BYTES;
@@ -66,6 +67,10 @@ pub fn describe_certificate(serial: &str, issued: Timestamp, identity: &str) -> 
     format!("{serial} {} {identity}", issued.as_second())
 }
 
+fn identity_of(area: &str) -> String {
+    format!("area:{area}")
+}
+
 impl Ledger {
     pub fn identity_revocations(&self) -> impl Iterator<Item = Sweep> {
         self.revoked_identities.values().flatten().map(|it| Sweep {
@@ -88,6 +93,41 @@ impl Ledger {
             *reach = until.max(*reach);
         }
         Ok(reply)
+    }
+
+    /// The date from which a new certificate of this area stands, if any were revoked by their dates.
+    pub fn keys_stand_from(&self, area: &str) -> Option<Timestamp> {
+        let orders = self.revoked_identities.get(&identity_of(area))?.iter();
+        let whole = orders.filter(|it| it.keep.is_none());
+        whole.map(|it| it.issued_before).max()
+    }
+
+    /// Whether all were revoked after it was retired. Any that is newer was then signed for its buyer.
+    pub(crate) fn has_lost_its_keys(&self, id: &str, area: &Area) -> bool {
+        area.standing == Standing::Retired && self.keys_stand_from(id) >= Some(area.changed_at)
+    }
+
+    /// Revokes an area's certificates up to this second's, and those that were shown with a later date.
+    pub(crate) fn end_keys(&mut self, area: &str, note: String, step: &mut Step) -> Outcome {
+        let identity = identity_of(area);
+        for serial in Vec::from_iter(self.early_certificates(&identity).cloned()) {
+            let revoke = Revoke {
+                serial,
+                expires: Timestamp::MAX,
+                note: note.clone(),
+                notice: None,
+            };
+            self.revoke(revoke, step)?;
+        }
+        let order = RevokeAll {
+            identity,
+            issued_before: Timestamp::from_second(step.at.as_second() + 1).unwrap_or(step.at),
+            keep: None,
+            keep_issued: None,
+            note,
+            notice: None,
+        };
+        self.revoke_all(order, step)
     }
 
     pub(crate) fn check_certificate(&self, certificate: &str) -> Result<(), Refusal> {

@@ -1,4 +1,4 @@
-//! The ledger's stored form, and reading those that log versions 3 to 7 held.
+//! The ledger's stored form, and reading those that log versions 3 to 8 held.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,12 +10,12 @@ use summary::FallbackReason;
 use crate::area::Area;
 use crate::owed::Owed;
 use crate::{
-    Cycle, Ended, Enrol, Fallback, Frozen, InputsV7, Ledger, Report, Revoke, Settings, Sighting,
-    Standing, Terms, Tie, Version,
+    Cycle, Ended, Enrol, Fallback, Frozen, Inputs, InputsV7, Ledger, Report, Revoke, Settings,
+    Sighting, Standing, Terms, Tie, Version,
 };
 
 /// Version 3 starts with its number of periods, which is never 0. Then comes the log's version.
-const HEADER: [u8; 2] = [0, 8];
+const HEADER: [u8; 2] = [0, 9];
 
 impl Ledger {
     pub fn encode(&self) -> Vec<u8> {
@@ -28,13 +28,10 @@ impl Ledger {
         match bytes {
             [0, 4, rest @ ..] => Old::<Area, TieV4>::decode(rest),
             [0, 5, rest @ ..] => Self::decode_v5(rest),
-            [0, 6, rest @ ..] => Self::decode_v6(rest),
-            [0, 7, rest @ ..] => Self::decode_v7(rest),
-            [0, 8, rest @ ..] => {
-                let ((mut it, drifts), rest) = postcard::take_from_bytes::<(Self, _)>(rest)?;
-                it.frozen = it.frozen.map(|it| it.with_drifts(drifts));
-                Ok((it, rest))
-            }
+            [0, 6, rest @ ..] => Self::decode_v6::<InputsV7>(rest),
+            [0, 7, rest @ ..] => Self::decode_v7::<InputsV7>(rest),
+            [0, 8, rest @ ..] => Self::decode_v8(rest).and_then(Self::take_drifts),
+            [0, 9, rest @ ..] => postcard::take_from_bytes(rest).and_then(Self::take_drifts),
             [0, ..] => Err(postcard::Error::DeserializeBadEncoding),
             _ => Old::<OldArea, OldTie>::decode(bytes),
         }
@@ -52,20 +49,36 @@ impl Ledger {
         Ok((it, rest))
     }
 
-    fn decode_v6(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
+    fn decode_v6<I: Into<Inputs> + DeserializeOwned>(
+        bytes: &[u8],
+    ) -> postcard::Result<(Self, &[u8])> {
         let (mut it, mut rest) = Old::<Area, Tie>::decode(bytes)?;
         (it.ordered, it.overruled, it.readings) = take(&mut rest)?;
         (it.revoked_identities, it.renewals, it.removed_ties) = take(&mut rest)?;
-        it.inputs = take::<InputsV7>(&mut rest)?.into();
+        it.inputs = take::<I>(&mut rest)?.into();
         (it.inputs_needed, it.horizon, it.presences) = take(&mut rest)?;
         (it.accounts, it.noted_inputs) = take(&mut rest)?;
         Ok((it, rest))
     }
 
-    fn decode_v7(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
-        let (mut it, mut rest) = Self::decode_v6(bytes)?;
+    fn decode_v7<I: Into<Inputs> + DeserializeOwned>(
+        bytes: &[u8],
+    ) -> postcard::Result<(Self, &[u8])> {
+        let (mut it, mut rest) = Self::decode_v6::<I>(bytes)?;
         (it.meters, it.minor_refreezes, it.lineages) = take(&mut rest)?;
         (it.calendar, it.revocation_reaches, it.unconfirmed_ties) = take(&mut rest)?;
+        Ok((it, rest))
+    }
+
+    fn decode_v8(bytes: &[u8]) -> postcard::Result<(Self, &[u8])> {
+        let (mut it, mut rest) = Self::decode_v7::<Inputs>(bytes)?;
+        (it.meter_revisions, it.confirmed_leaps, it.repeated_switches) = take(&mut rest)?;
+        Ok((it, rest))
+    }
+
+    fn take_drifts((mut it, mut rest): (Self, &[u8])) -> postcard::Result<(Self, &[u8])> {
+        let drifts = take(&mut rest)?;
+        it.frozen = it.frozen.map(|it| it.with_drifts(drifts));
         Ok((it, rest))
     }
 }

@@ -76,6 +76,11 @@ impl Limits {
         [(p, self.p_mw), (q, self.q_mvar)].map(|(x, [low, high])| x.clamp(low, high))
     }
 
+    /// No two exchanges within them are further apart.
+    pub(crate) fn diagonal_mva(&self) -> f64 {
+        (self.p_mw[1] - self.p_mw[0]).hypot(self.q_mvar[1] - self.q_mvar[0])
+    }
+
     pub(crate) fn largest(&self) -> f64 {
         let ends = self.p_mw.into_iter().chain(self.q_mvar);
         ends.map(f64::abs).fold(0.0, f64::max)

@@ -245,7 +245,7 @@ impl Ledger {
             findings: findings.chain(clamped.map(|it| it.detail)).collect(),
             silent_since: presence.silent_since,
             has_standby: presence.has_standby,
-            drift_mva: self.accounts.declared_drift_mva(id),
+            drift_mva: self.possible_drift_mva(id),
         }
     }
 }

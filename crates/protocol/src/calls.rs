@@ -87,6 +87,7 @@ calls! {
     DeliverInputs(DeliverInputs) -> Done;
     Delay(Delay) -> Done;
     Close(Close) -> Frozen;
+    Refreeze(ledger::Refreeze) -> Frozen;
     StorePiece(StorePiece) -> Done;
     Publish(Offer) -> Done;
     Skip(Skip) -> Done;

@@ -273,6 +273,7 @@ structs! {
     Delay = DelayRequest { cycle, seconds, cause }
     Skip = SkipRequest { cycle, advance, cause }
     Redate = RedateRequest { cycle, start, cause }
+    Refreeze = RefreezeRequest { cycle, lull_ms }
     ConfirmLeap = ConfirmLeapRequest { cycle, note }
     Begin = BeginRequest { start, settings }
     Revoke = RevokeRequest { serial, expires, note, notice }

@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledger::Reply;
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
@@ -228,7 +229,9 @@ impl Task {
 impl Done {
     fn is_refusal(&self) -> bool {
         match self {
-            Self::Written(Written::Applied(outcome, _)) => outcome.is_err(),
+            Self::Written(Written::Applied(outcome, _)) => {
+                !matches!(**outcome, Ok(Reply::Done | Reply::Repeat))
+            }
             other => matches!(other, Self::Written(Written::StoreAgain)),
         }
     }

@@ -42,6 +42,8 @@ use crate::vault::{Stores, Vault};
 use crate::workers::Workers;
 use crate::{Retention, Tuning, Unavailable};
 
+const LOOK_AT_LULL: std::time::Duration = std::time::Duration::from_millis(50);
+
 /// How long a starting replica that can't write to its disk still answers, since others may wait for it.
 const LAST_ANSWERS: Duration = Duration::from_secs(3);
 /// How long an ousted replica waits for its disk.
@@ -330,7 +332,7 @@ impl Replica {
         self.node.hand_over().await;
     }
 
-    /// Commits a command, and returns what the ledger made of it.
+    /// Commits a command, after any lull that puts it off, and returns what the ledger made of it.
     ///
     /// If it may be accepted and has payloads, those must have been `stored`.
     pub(crate) async fn propose(
@@ -339,13 +341,22 @@ impl Replica {
         certificate: String,
         stored: Vec<Stored>,
     ) -> Result<ledger::Outcome, Unavailable> {
-        let entry = ledger::Entry {
-            at: self.clock.agreed(),
-            certificate: Some(certificate),
-            command,
-        };
-        let holders = stored.into_iter().map(|it| it.holders).collect();
-        self.leader.write(entry, holders).await
+        let holders = Vec::from_iter(stored.into_iter().map(|it| it.holders));
+        loop {
+            let entry = ledger::Entry {
+                at: self.clock.agreed(),
+                certificate: Some(certificate.clone()),
+                command: command.clone(),
+            };
+            let outcome = self.leader.write(entry, holders.clone()).await?;
+            if outcome != Ok(ledger::Reply::PutOff) {
+                return Ok(outcome);
+            }
+            tokio::time::sleep(LOOK_AT_LULL).await;
+            while self.peek(|it| it.puts_off(&command, self.clock.agreed())) {
+                tokio::time::sleep(LOOK_AT_LULL).await;
+            }
+        }
     }
 
     /// Waits until [`Replica::peek`] shows everything that was acknowledged before this call.

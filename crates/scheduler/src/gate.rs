@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::OptionFuture;
 use jiff::Timestamp;
-use ledger::{Cycle, Frozen, Overview, Rule};
+use ledger::{Cycle, Frozen, Overview, Refreeze, Rule};
 use protocol::Client;
 use summary::{Schedule, ScheduleId};
 use tokio::sync::watch;
@@ -44,6 +44,9 @@ const SKIP_PATIENCE: Duration = Duration::from_secs(3);
 const MOST_SOLVES: u32 = 5;
 /// It is also once only this share of the time is left.
 const LEFT_TO_AMEND: f64 = 1.0 / 3.0;
+/// An amended schedule is offered in a lull, which ends as it is published. So a long one costs nothing unless that fails.
+const LEAST_LULL: Duration = Duration::from_secs(3);
+const TRIES_IN_A_LULL: u32 = 4;
 
 /// Topics of alarms.
 const UNUSABLE: &str = "unusable";
@@ -74,6 +77,8 @@ struct Candidate {
 #[derive(Default)]
 struct Candidates<'a> {
     count: u32,
+    /// Of the tries to publish that failed.
+    longest_try: Duration,
     /// Unless it was refused for more than a refreeze.
     last: Option<Candidate>,
     /// It goes on while the last is amended, since that one may be refused for its inputs.
@@ -317,6 +322,7 @@ impl Gate {
             () = window.until_left(LEFT_TO_AMEND), if has_candidate => None,
             ended = self.client.watch_gate(overview) => return ended.map(drop).map_err(Into::into),
         };
+        let began = Instant::now();
         let (candidate, frozen, schedule) = match fresh {
             Some(fresh) => {
                 candidates.next = None;
@@ -330,7 +336,10 @@ impl Gate {
             }
             None => {
                 let candidate = candidates.last.as_ref().expect("it has one");
-                let now = self.client.frozen(cycle).await?;
+                let lull_ms = (candidates.longest_try * TRIES_IN_A_LULL)
+                    .max(LEAST_LULL)
+                    .as_millis() as u32;
+                let now = self.client.call(Refreeze { cycle, lull_ms }).await?;
                 let schedule = amend::amended(
                     &candidate.solved.inputs,
                     (&candidate.schedule, &candidate.solved.plan),
@@ -353,6 +362,7 @@ impl Gate {
             .publish_from(&frozen, offered, deadline, version)
             .await
         {
+            candidates.longest_try = candidates.longest_try.max(began.elapsed());
             if error.rule() == Some(Rule::Schedule) {
                 self.solver.cache.reject_misfits(schedule.parts()).await?;
             }

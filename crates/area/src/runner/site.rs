@@ -515,9 +515,8 @@ impl Site for StationRunner {
         Some(&self.meter_log)
     }
 
-    fn drift_mva(&self) -> Option<f64> {
-        let day = self.studied.borrow().as_ref()?.0.day.clone();
-        Some(station::state::drift_mva(&day))
+    fn drift_mva(&self, case: &Case) -> Option<f64> {
+        Some(station::state::drift_mva(&case.day))
     }
 
     fn fallback_refused(&self, cause: Option<String>) {

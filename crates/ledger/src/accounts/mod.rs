@@ -101,10 +101,6 @@ struct Account {
 }
 
 impl Accounts {
-    pub(crate) fn declared_drift_mva(&self, id: &str) -> Option<f64> {
-        self.areas.get(id)?.drift_mva.filter(|it| it.is_finite())
-    }
-
     /// Later cycles will cover the periods from `start` on.
     pub(crate) fn reopen_from(&mut self, start: Timestamp) {
         self.starts.iter_mut().for_each(|it| *it = start.min(*it));
@@ -116,6 +112,17 @@ impl Ledger {
     /// The first cycle that has accounts, and its start.
     pub fn accounts_since(&self) -> Option<(u64, Timestamp)> {
         self.accounts.since
+    }
+
+    /// What it last declared, as far as its connection allows. To refuse more would lose the reading that it came with.
+    pub(crate) fn possible_drift_mva(&self, id: &str) -> Option<f64> {
+        let declared = self.accounts.areas.get(id)?.drift_mva?;
+        Some(declared.min(self.areas[id].terms.limits().diagonal_mva()))
+    }
+
+    pub(crate) fn declared_drift_mva_v8(&self, id: &str) -> Option<f64> {
+        let declared = self.accounts.areas.get(id)?.drift_mva;
+        declared.filter(|it| it.is_finite())
     }
 
     pub(crate) fn missed_setpoints(&self, id: &str) -> Option<String> {

@@ -98,6 +98,7 @@ impl Witness {
                 self.expect(self.owed, "5: one result a schedule");
                 self.owed = false;
             }
+            Command::Refreeze(_) => {}
             _ => unreachable!("it is not in the pool"),
         }
     }
@@ -192,6 +193,10 @@ impl Pool {
                 cause: String::new(),
             }),
         ];
+        pool.push(Command::Refreeze(Refreeze {
+            cycle: 1,
+            lull_ms: 1000,
+        }));
         let versions = [None, Some(1), Some(2)];
         for cycle in 1..=2 {
             pool.push(Command::Close(Close { cycle }, 0));
@@ -203,6 +208,20 @@ impl Pool {
             }
         }
         Self(pool)
+    }
+
+    /// A schedule for what the lull froze is taken at once, whatever the areas send meanwhile.
+    fn is_safe_in_a_lull(&self, State(ledger, witness): &State) -> bool {
+        let (mut ledger, cycle, lull_ms) = (ledger.clone(), witness.ended + 1, 1000);
+        if apply(&mut ledger, Command::Refreeze(Refreeze { cycle, lull_ms })).is_err() {
+            return !witness.closed;
+        }
+        let schedule = schedule_for(ledger.frozen(cycle).unwrap());
+        let ends = |it: &&Command| matches!(it, Command::Publish(..) | Command::Skip(_));
+        for command in self.0.iter().filter(|it| !ends(it)) {
+            _ = apply(&mut ledger, command.clone());
+        }
+        apply(&mut ledger, schedule).is_ok()
     }
 }
 
@@ -258,6 +277,9 @@ impl Model for Pool {
                 ledger.view("b").unwrap().owed.contains(&1) == witness.owed
             }),
             Property::<Self>::always("a closed cycle can be published", |_, it| can_publish(it)),
+            Property::<Self>::always("nothing overtakes a schedule in a lull", |pool, it| {
+                pool.is_safe_in_a_lull(it)
+            }),
             // The checks above would mean little if these cases never arose.
             Property::<Self>::sometimes("both are named after a switch", |_, it| {
                 it.1.named_both_after_a_switch
@@ -270,13 +292,16 @@ impl Model for Pool {
     }
 }
 
+fn schedule_for(frozen: &Frozen) -> Command {
+    let versions = AREAS.map(|area| (area, frozen.areas[area].basis.version()));
+    publish("any", frozen.cycle.number, frozen.refreezes, versions)
+}
+
 /// With no further change, a scheduler that follows the frozen state needs two tries at most.
 fn can_publish(State(ledger, witness): &State) -> bool {
     let (mut ledger, cycle) = (ledger.clone(), witness.ended + 1);
     let mut attempt = || {
-        let frozen = ledger.frozen(cycle).unwrap();
-        let versions = AREAS.map(|area| (area, frozen.areas[area].basis.version()));
-        let schedule = publish("any", cycle, frozen.refreezes, versions);
+        let schedule = schedule_for(ledger.frozen(cycle).unwrap());
         apply(&mut ledger, schedule).is_ok()
     };
     !witness.closed || attempt() || attempt()

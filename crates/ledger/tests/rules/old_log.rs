@@ -1,4 +1,4 @@
-//! Entries from log versions 3 to 7 keep their outcomes, and what they left can be put right.
+//! Entries from log versions 3 to 8 keep their outcomes, and what they left can be put right.
 
 use crate::commands::*;
 use flexgate_ledger::*;
@@ -20,6 +20,12 @@ fn a_log_of_version_5_replays_to_the_same_records_from_any_snapshot() {
 #[test]
 fn a_log_of_version_7_replays_to_the_same_records_from_any_snapshot() {
     assert_replays(include_bytes!("log-7.bin"));
+}
+
+/// As `3027a093` made them.
+#[test]
+fn a_log_of_version_8_replays_to_the_same_records_from_any_snapshot() {
+    assert_replays(include_bytes!("log-8.bin"));
 }
 
 /// The file has 1,200 random entries, the digest of the outcomes and records that a release made of
@@ -176,4 +182,19 @@ fn a_reading_from_before_an_old_logs_switches_is_declared_again_to_no_effect() {
         apply(&mut ledger, command).unwrap();
     }
     assert_eq!(ledger.view("a").unwrap().status.fallback[0], 2.5);
+}
+
+#[test]
+fn a_transfer_in_a_log_of_version_8_revokes_nothing() {
+    let mut ledger = enrolled_long_ago();
+    let operator = "buyer".into();
+    let sale = Enrol {
+        operator,
+        ..application()
+    };
+    assert_eq!(
+        apply(&mut ledger, Command::EnrolV8(sale, 0)),
+        Ok(Reply::Done)
+    );
+    assert_eq!(ledger.identity_revocations().count(), 0);
 }

@@ -37,6 +37,9 @@ transcripts! {
     shared_dates,
     late_writes_and_twins,
     refreezing,
+    lulls,
+    transfers,
+    declared_drifts,
     withdrawal_after_orders,
     administration,
     late_orders,
@@ -161,6 +164,14 @@ impl Player {
             ["awaited", area] => view(area).status.is_awaited().to_string(),
             ["supply", area] => format!("{:?}", view(area).status.terms.supply_voltage_pu),
             ["noted", area] => String::from_utf8(view(area).inputs).unwrap(),
+            ["drift", area] => {
+                let frozen = self.ledger.frozen(cycle.number).ok();
+                let status = view(area).status.drift_mva;
+                format!(
+                    "{:.2?}",
+                    frozen.map_or(status, |it| it.areas[area].drift_mva)
+                )
+            }
             ["standby", area] => view(area).status.has_standby.to_string(),
             ["inputs"] => {
                 let files = self
@@ -187,7 +198,9 @@ impl Player {
             _ => {
                 let entry = Entry {
                     // Unless it is told the time, the registry's clock is far from the cycle's.
-                    at: START + SignedDuration::from_mins(words.get("now", -1440)),
+                    at: START
+                        + SignedDuration::from_mins(words.get("now", -1440))
+                        + SignedDuration::from_secs(words.get("second", 0)),
                     certificate: words
                         .options
                         .get("certificate")
@@ -197,6 +210,7 @@ impl Player {
                 match self.ledger.apply(entry, &mut self.records) {
                     Ok(Reply::Done) => "ok".into(),
                     Ok(Reply::Repeat) => "repeat".into(),
+                    Ok(Reply::PutOff) => "put off".into(),
                     Err(refusal) => format!("refused: {:?}", refusal.rule),
                 }
             }
@@ -227,7 +241,7 @@ impl Player {
             ["enrol", area] => Command::Enrol(
                 Enrol {
                     area: area.into(),
-                    operator: "op".into(),
+                    operator: words.get("operator", "op".into()),
                     terms: words.terms(),
                     fallback: words.fallback(),
                 },
@@ -295,7 +309,10 @@ impl Player {
                     fallback: words.fallback(),
                 },
                 verb == "read",
-                Metering::default(),
+                Metering {
+                    drift_mva: words.options.get("drift").map(|_| words.get("drift", 0.0)),
+                    ..Metering::default()
+                },
             ),
             [verb @ ("withdraw" | "give-up"), area] => Command::Withdraw(Withdraw {
                 stamp: stamp(area),
@@ -352,6 +369,10 @@ impl Player {
                     verdict.unwrap(),
                 )
             }
+            ["refreeze"] => Command::Refreeze(Refreeze {
+                cycle,
+                lull_ms: 1000 * words.get("lull", 0),
+            }),
             ["restore"] => Command::DoubtTies,
             ["close"] => Command::Close(Close { cycle }, words.get("delay", u32::MAX)),
             ["publish", name] => {

@@ -16,7 +16,7 @@ fn roles(method: Method) -> &'static [Role] {
         | AddReadings | Report | SendPlan | AwaitDraft => &[Area],
         Renew => &[Area, Operator, Scheduler, Viewer],
         Switch => &[Area, Admin],
-        StorePiece | Publish | WatchPlans => &[Scheduler],
+        Refreeze | StorePiece | Publish | WatchPlans => &[Scheduler],
         DeliverInputs | Delay | Close | Skip | Redate => &[Scheduler, Admin],
         // These hold every area's price, and the transmission grid.
         ReadFrozen | ReadInputs => &[Scheduler, Admin, Viewer],

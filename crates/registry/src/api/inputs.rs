@@ -24,7 +24,11 @@ impl Visit<'_> {
         let command = Command::Deliver(deliver.clone());
         command.check_size()?;
         // The same file may come again in any cycle, so none is ever removed. Store none in vain.
-        if self.read(|it| Ok(it.inputs().admit(&deliver)?)).await? == Reply::Repeat {
+        let admit = |inputs: &Inputs| match inputs.admit(&deliver)? {
+            Reply::Done => inputs.check_amendments(&deliver).map(|()| Reply::Done),
+            repeat => Ok(repeat),
+        };
+        if self.read(|it| Ok(admit(it.inputs())?)).await? == Reply::Repeat {
             return Ok(Done {});
         }
         let files = call.changes.into_values().filter_map(|it| it.content);

@@ -1,9 +1,10 @@
 //! An administrator's revocations. One that could match no certificate is refused.
 
 use jiff::{SignedDuration, Timestamp};
-use ledger::{Command, Ledger, Revoke, RevokeAll, Sweep};
+use ledger::{Command, Enrol, Ledger, Revoke, RevokeAll, Sweep};
 use protocol::calls::{Done, With};
 use protocol::{Error, Identity, read_serial};
+use tokio::time::sleep;
 
 use super::Visit;
 
@@ -11,6 +12,19 @@ use super::Visit;
 const MOST_AHEAD: SignedDuration = SignedDuration::from_mins(5);
 
 impl Visit<'_> {
+    /// Certificates are dated in whole seconds. So a transfer is answered once a new one would stand.
+    pub async fn enrol(self, call: With<Enrol, Option<u64>>) -> Result<Done, Error> {
+        let area = call.0.area.clone();
+        self.order(call, Command::Enrol).await?;
+        let from = self.read(|it| Ok(it.keys_stand_from(&area))).await;
+        if let Some(from) = from.map_err(|error| Error::Unknown(error.to_string()))? {
+            let left = from.duration_since(self.replica.clock.agreed());
+            sleep((left.clamp(SignedDuration::ZERO, SignedDuration::from_secs(1))).unsigned_abs())
+                .await;
+        }
+        Ok(Done {})
+    }
+
     pub async fn revoke(self, mut order: Revoke) -> Result<Done, Error> {
         order.serial = read_serial(&order.serial)?;
         // Its renewals have no last end.

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use ledger::{
-    AddReadings, Close, Command, Cycle, Declare, Frozen, Ledger, Limits, Metering, Refusal, Reply,
-    Report, Rule, SetAlarms, Start, Submit, Switch, Terms, Verification, Version, Withdraw,
+    AddReadings, Close, Command, Cycle, Declare, Frozen, Ledger, Limits, Metering, Refreeze,
+    Refusal, Reply, Report, Rule, SetAlarms, Start, Submit, Switch, Terms, Verification, Version,
+    Withdraw,
 };
 use protocol::calls::{Done, ListReports, Upload, With};
 use protocol::{Error, Role, Span, patch};
@@ -13,7 +14,7 @@ use tokio::time::{Instant, timeout};
 use super::Visit;
 use super::access::allow;
 use super::limits::{Use, Write};
-use crate::barrier::PROMPT;
+use crate::barrier::{Barrier, PROMPT};
 use crate::payloads::{Patch, Stored, Turn};
 
 impl Visit<'_> {
@@ -303,16 +304,26 @@ impl Visit<'_> {
         self,
         With(close, delay_s): With<Close, Option<u32>>,
     ) -> Result<Frozen, Error> {
-        // The write vouches for a read that began before it, which saves a round of heartbeats.
         let (cycle, barrier) = (close.cycle, self.replica.leader.barrier()?);
         let present = |ledger: &Ledger| ledger.cycle().map_or(0, |it| it.delay_s);
         (self.propose_as_of(delay_s, present, |seen| Command::Close(close, seen))).await?;
+        self.frozen_after_write(cycle, barrier).await
+    }
+
+    pub async fn refreeze(self, order: Refreeze) -> Result<Frozen, Error> {
+        let (cycle, barrier) = (order.cycle, self.replica.leader.barrier()?);
+        self.commit(order, Command::Refreeze).await?;
+        self.frozen_after_write(cycle, barrier).await
+    }
+
+    /// The write vouches for a read that began before it, which saves a round of heartbeats.
+    async fn frozen_after_write(self, cycle: u64, barrier: Barrier<'_>) -> Result<Frozen, Error> {
         if barrier.pass().await.is_ok()
             && let Ok(frozen) = self.replica.peek(|ledger| ledger.frozen(cycle).cloned())
         {
             return Ok(frozen);
         }
-        // The gate has closed, so no failure from here on may read as "nothing happened".
+        // The write was made, so no failure from here on may read as "nothing happened".
         let frozen = self.frozen(cycle).await;
         frozen.map_err(|error| Error::Unknown(error.to_string()))
     }

@@ -17,10 +17,10 @@ use crate::rule::{Ballot, ClusterId, Name, Position, ReplicaId};
 /// The version covers the layout of the ledger, its entries and its records too.
 pub const FORMAT: Format = Format {
     name: "registry log",
-    version: 8,
+    version: 9,
 };
 /// Their entries are among the present ones, and the ledger knows its snapshots by their first bytes.
-const OLD_VERSIONS: [u32; 5] = [7, 6, 5, 4, 3];
+const OLD_VERSIONS: [u32; 6] = [8, 7, 6, 5, 4, 3];
 
 /// The encoded state machine, and where in the log it stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]

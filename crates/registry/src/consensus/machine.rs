@@ -136,7 +136,10 @@ impl Machine {
                 let mut records = Vec::new();
                 let revokes = matches!(
                     proposal.0.command,
-                    Command::Revoke(_) | Command::RevokeAll(_) | Command::Sweep(_)
+                    Command::Revoke(_)
+                        | Command::RevokeAll(_)
+                        | Command::Sweep(_)
+                        | Command::Enrol(..)
                 );
                 let outcome = state.ledger.apply(proposal.0, &mut records);
                 if revokes {

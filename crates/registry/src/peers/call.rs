@@ -83,7 +83,7 @@ macro_rules! call {
     ($name:ident -> $reply:ty, _, $seconds:literal $(, $method:item)*) => {
         impl $crate::peers::Call for $name {
             type Reply = $reply;
-            const METHOD: &'static str = concat!("/flexgate.peer.v8/", stringify!($name));
+            const METHOD: &'static str = concat!("/flexgate.peer.v9/", stringify!($name));
             const TIMEOUT: std::time::Duration = std::time::Duration::from_secs($seconds);
             $($method)*
         }
