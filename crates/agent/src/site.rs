@@ -252,6 +252,9 @@ pub trait Site: Send + Sync {
     /// From each view too, and before it.
     fn note_unheeded(&self, _ties: BTreeMap<String, Unheeded>) {}
 
+    /// Likewise, the schedules that may no longer be followed.
+    fn note_voids(&self, _voids: &[ledger::Void]) {}
+
     /// Likewise, whether the registry waits for this area to confirm a tie.
     fn note_unconfirmed(&self, _is_awaited: bool) {}
 

@@ -51,7 +51,7 @@ impl Command {
                 check_metering(it.earlier.len(), it.drift_mva).and(declare.fallback.check())
             }
             Self::DeclareV5(declare, _) | Self::DeclareV4(declare) => declare.fallback.check(),
-            Self::ConfirmLeap(order) => check_text(&order.note),
+            Self::ConfirmLeap(order, _) | Self::ConfirmLeapV8(order) => check_text(&order.note),
             Self::Withdraw(withdraw) => check_text(&withdraw.cause),
             Self::Report(report) | Self::ReportV4(report) => {
                 check_text(&report.verification.detail)

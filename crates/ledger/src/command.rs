@@ -112,7 +112,7 @@ pub enum Command {
     Deliver(crate::Deliver),
     NoteInputs(crate::NoteInputs),
     CloseV8(Close, u32),
-    ConfirmLeap(crate::ConfirmLeap),
+    ConfirmLeapV8(crate::ConfirmLeap),
     /// A neighbour's [`Self::Switch`], with when it first had that news.
     SwitchThatCame(String, Switch, Timestamp),
     /// With [`crate::Published::pieces`].
@@ -122,6 +122,8 @@ pub enum Command {
     /// With the gate's delay, as its sender saw it.
     Close(Close, u32),
     Refreeze(crate::Refreeze),
+    /// With [`crate::when_clocks_went_back`], for its cycle and the one before.
+    ConfirmLeap(crate::ConfirmLeap, Option<Timestamp>),
 }
 
 /// Opens cycle 1.

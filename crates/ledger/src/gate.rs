@@ -50,6 +50,12 @@ impl Cycle {
         after(self.start, PERIOD).max(after(now, SignedDuration::from_mins(5)))
     }
 
+    /// When it opened, by the clocks of the last gate if those have gone back since.
+    pub fn stamped_at(&self, last: Option<&Ended>) -> Timestamp {
+        let gate = last.and_then(|it| it.cycle.closed_at);
+        gate.map_or(self.opened_at, |it| it.max(self.opened_at))
+    }
+
     /// Nothing can have happened after it was reported. A cycle that starts far ahead is a trial's or
     /// has a long lead, and only a trial's dates are far ahead too.
     pub(crate) fn no_later_than(&self, dated: Timestamp, reported: Timestamp) -> Timestamp {

@@ -37,6 +37,7 @@ mod tie;
 mod ties;
 mod unconfirmed;
 mod view;
+mod void;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,7 +63,7 @@ pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use presence::{Attendance, Claim, NoteInputs, Presence, Pulse};
 pub use published::Published;
 pub use record::{Event, EventKind, Record, Shelf};
-pub use redate::{ConfirmLeap, Opening, Redate};
+pub use redate::{ConfirmLeap, Opening, Redate, when_clocks_went_back};
 pub use renewal::Renewed;
 pub use revision::{BadRevision, Revision};
 pub use revocation::{
@@ -73,6 +74,7 @@ pub use terms::{ForecastError, Limits, MAX_PRICE, Terms};
 pub use tie::{Sighting, Spell, Tie};
 pub use unconfirmed::may_have_lost_switches;
 pub use view::{AreaStatus, AreaView, Overview};
+pub use void::Void;
 
 use area::Area;
 use fallback::Reading;
@@ -131,6 +133,8 @@ pub struct Ledger {
     /// By unconfirmed tie, the last switch that a neighbour has repeated.
     repeated_switches: BTreeMap<String, repeats::Repeated>,
     lulls: lull::Lulls,
+    /// By confirmed leap, the first stamp after the clocks had gone back.
+    clocks_put_right: BTreeMap<u64, jiff::Timestamp>,
 }
 
 impl Ledger {
@@ -197,7 +201,7 @@ impl Ledger {
             Command::SwitchThatCame(area, switch, came) => {
                 self.switch_that_came(area, switch, came, step)
             }
-            Command::ConfirmLeap(order) => self.confirm_leap(order, step),
+            Command::ConfirmLeap(order, put_right) => self.confirm_leap(order, put_right, step),
             Command::DoubtTies => self.doubt_ties(step),
             Command::NoteInputs(note) => {
                 let last = self.noted_inputs.get(&note.stamp.area);
@@ -271,6 +275,7 @@ impl Ledger {
             }
             Command::DeliverV7(deliver) => self.deliver_v7(deliver, step),
             Command::NoteInputsV7(note) => self.note_inputs(note, true, step),
+            Command::ConfirmLeapV8(order) => self.reopen_leap(order, false, step),
             Command::EnrolV8(enrol, seen) => self.order_enrolment_v8(enrol, seen, step),
             Command::CloseV8(close, delay_s) => {
                 self.close_with_drifts((close, delay_s), Self::declared_drift_mva_v8, step)

@@ -18,6 +18,18 @@ use crate::{Close, EventKind, Ledger, Outcome, Refusal, Reply, Rule, Skip};
 const GAPS_KEPT: usize = 16;
 /// How long after the time that is asked for a gap may begin. The leap has used up a period or two.
 const GAP_WITHIN: SignedDuration = SignedDuration::from_hours(1);
+/// Entries are stamped before they are ordered, so their stamps may fall by less than this with no leap.
+const OUT_OF_ORDER: SignedDuration = SignedDuration::from_mins(2);
+
+/// The earliest of these stamps, which are in log order, that came after the clocks had gone back.
+pub fn when_clocks_went_back(stamps: impl IntoIterator<Item = Timestamp>) -> Option<Timestamp> {
+    let mut latest = Timestamp::MIN;
+    let has_fallen = |at: &Timestamp| {
+        latest = latest.max(*at);
+        latest.duration_since(*at) > OUT_OF_ORDER
+    };
+    stamps.into_iter().filter(has_fallen).min()
+}
 
 /// Ends an open cycle with no schedule, and opens the next for another time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,7 +57,7 @@ pub(crate) struct Calendar {
     /// The periods that schedulers have passed over, oldest first.
     gaps: Vec<Range<Timestamp>>,
     /// Each cycle that was given up, and the next one's start.
-    turns: Vec<(Opening, Timestamp)>,
+    pub turns: Vec<(Opening, Timestamp)>,
 }
 
 impl Calendar {
@@ -99,23 +111,42 @@ impl Ledger {
         &self.confirmed_leaps
     }
 
+    /// The leap's cycles are then void, from when the clocks were put right.
+    pub(crate) fn confirm_leap(
+        &mut self,
+        order: ConfirmLeap,
+        put_right: Option<Timestamp>,
+        step: &mut Step,
+    ) -> Outcome {
+        let number = order.cycle;
+        let has_gone_back = put_right.is_some() && number <= step.cycle;
+        let reply = self.reopen_leap(order, has_gone_back, step)?;
+        if let Some(at) = put_right {
+            self.clocks_put_right.entry(number).or_insert(at);
+        }
+        Ok(reply)
+    }
+
     /// The periods that were scheduled too early then count as passed over, so a scheduler goes back to them.
-    pub(crate) fn confirm_leap(&mut self, order: ConfirmLeap, step: &mut Step) -> Outcome {
+    pub(crate) fn reopen_leap(
+        &mut self,
+        order: ConfirmLeap,
+        has_gone_back: bool,
+        step: &mut Step,
+    ) -> Outcome {
         let number = order.cycle;
         if self.confirmed_leaps.contains(&number) {
             return Ok(Reply::Repeat);
         }
-        if !(self.calendar.turns.iter()).any(|(given_up, _)| given_up.0 == number) {
-            let Some(cycle) = self
-                .present(number)
-                .ok()
-                .filter(|it| it.opened_at > step.at)
-            else {
-                let cause = format_args!(
-                    "cycle {number} is neither open with the clocks behind its opening, nor one that the exchange went back from"
-                );
-                return Err(Rule::Cycle.refuse(cause));
-            };
+        let open = self.present(number).ok();
+        let open = open.filter(|it| has_gone_back || it.opened_at > step.at);
+        let was_given_up = (self.calendar.turns.iter()).any(|(given_up, _)| given_up.0 == number);
+        require!(
+            open.is_some() || was_given_up || has_gone_back,
+            Cycle,
+            "cycle {number} is neither open with the clocks behind its opening, nor one that the exchange went back from"
+        );
+        if let Some(cycle) = open {
             let ahead = cycle.start.duration_since(step.at).as_secs() / PERIOD.as_secs();
             let gap = cycle.start - PERIOD * ahead.max(0) as i32..cycle.start;
             self.calendar.close_gaps_from(gap.start);
@@ -163,7 +194,7 @@ impl Ledger {
             .map(|it| it.start.max(order.start))
             .filter(|it| is_near(*it))
         else {
-            let advice = match cycle.opened_at > now {
+            let advice = match cycle.stamped_at(self.last_ended()) > now {
                 true => {
                     ". If the clocks are wrong now, put them right. If they were ahead before, run `flexgate admin confirm-leap`"
                 }

@@ -8,7 +8,8 @@ use summary::{Basis, FallbackReason};
 
 use crate::presence::SILENT;
 use crate::{
-    Cycle, Ended, Ledger, Limits, Report, Revision, Revoke, Settings, Standing, Terms, Tie, Version,
+    Cycle, Ended, Ledger, Limits, Report, Revision, Revoke, Settings, Standing, Terms, Tie,
+    Version, Void,
 };
 
 /// How many owed cycles one view lists. The rest appear as those are reported.
@@ -36,6 +37,9 @@ pub struct AreaView {
     /// The highest among its meter rows. A correction must be numbered above the row that it corrects.
     #[serde(skip)]
     pub meter_revision: Revision,
+    /// No schedule that one of these covers may be followed.
+    #[serde(skip)]
+    pub voids: Vec<Void>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -191,6 +195,7 @@ impl Ledger {
             ties_revision: area.ties_revision,
             owed: area.owed.newest_first().take(OWED_LISTED).collect(),
             inputs: (self.noted_inputs.get(id)).map_or(Vec::new(), |it| it.inputs.clone()),
+            voids: self.recent_voids(),
             unheeded: self.unheeded(id),
         })
     }

@@ -245,8 +245,9 @@ structs! {
     FrozenArea = FrozenArea { basis, fallback, ties, terms, drift_mva }
     AreaView = AreaView {
         revision, cycle, last_ended, status, ties, ties_revision, owed, inputs, unheeded,
-        meter_revision
+        meter_revision, voids
     }
+    Void = Void { before_cycle, from, is_confirmed }
     AreaStatus = AreaStatus {
         area, operator, standing, incarnation, terms, basis, last_version, fallback, metered_at,
         results_owed, last_report, changed_at, waiting_since, alarms, findings, silent_since,

@@ -142,7 +142,7 @@ impl Gate {
             self.alarms.clear(PUBLISHING);
             overview = tokio::select! {
                 changed = self.client.watch_gate(&overview) => changed?,
-                failed = self.keep_time(&overview.cycle) => match failed? {},
+                failed = self.keep_time(&overview) => match failed? {},
             };
         }
     }
@@ -158,11 +158,12 @@ impl Gate {
         });
     }
 
-    async fn keep_time(&self, cycle: &Cycle) -> anyhow::Result<Infallible> {
+    async fn keep_time(&self, overview: &Overview) -> anyhow::Result<Infallible> {
+        let cycle = &overview.cycle;
         if let Some(clock) = &self.clock {
             let closed = tokio::select! {
                 closed = clock.close_gate(&self.client, &self.time, cycle) => closed,
-                never = self.undo_leaps(clock, cycle) => match never {},
+                never = self.undo_leaps(clock, overview) => match never {},
                 never = self.await_forecast(clock.forecast_due(cycle)) => match never {},
             };
             match closed {
@@ -181,11 +182,12 @@ impl Gate {
     }
 
     /// Only the registry knows whether a wrong clock put the cycle so far ahead, or an administrator.
-    async fn undo_leaps(&self, clock: &Clock, cycle: &Cycle) -> Infallible {
+    async fn undo_leaps(&self, clock: &Clock, overview: &Overview) -> Infallible {
+        let (cycle, last) = (&overview.cycle, overview.last_ended.as_ref());
         loop {
             let now = self.time.now().await;
             let order = clock.redate(cycle, now);
-            let has_gone_back = cycle.opened_at > now + summary::PERIOD;
+            let has_gone_back = cycle.stamped_at(last) > now + summary::PERIOD;
             let client = self.client.giving_up_after(SKIP_PATIENCE);
             match OptionFuture::from(order.map(|it| client.call(it))).await {
                 Some(Ok(_)) => tracing::warn!("went back to periods that wrong clocks had skipped"),

@@ -286,6 +286,12 @@ impl Site for StationRunner {
         self.post.send(Event::Unheeded(ties));
     }
 
+    fn note_voids(&self, voids: &[ledger::Void]) {
+        if !voids.is_empty() {
+            self.post.send(Event::Voids(voids.into()));
+        }
+    }
+
     fn note_unconfirmed(&self, is_awaited: bool) {
         self.post.send(Event::Unconfirmed(is_awaited));
     }

@@ -147,6 +147,18 @@ impl Booking {
 }
 
 impl Line {
+    /// As if its cycle had been skipped.
+    pub fn voided(self) -> Self {
+        Self {
+            course: Course::Skipped,
+            plan: None,
+            setpoint: None,
+            payment: Some(0.0),
+            payment_q: Some(0.0),
+            ..self
+        }
+    }
+
     /// With the mean of all its area's readings among these. Clocks that fell behind may have had true ones withdrawn.
     pub fn metered_by(self, records: &[Record]) -> Self {
         let mut rows = Rows::new();

@@ -170,7 +170,7 @@ impl<'a> Visit<'a> {
             Method::Publish => run(body, move |call| self.publish(call)),
             Method::Skip => run(body, move |call| self.skip(call)),
             Method::Redate => run(body, move |call| self.redate(call)),
-            Method::ConfirmLeap => run(body, move |call| self.commit(call, Command::ConfirmLeap)),
+            Method::ConfirmLeap => run(body, move |call| self.confirm_leap(call)),
             Method::ListReleases => run(body, move |_: ListReleases| self.list_releases()),
             Method::Ping => run(body, move |call| self.ping(call)),
             Method::ListRevocations => run(body, move |call| self.list_revocations(call)),

@@ -1,8 +1,11 @@
-//! The calls that end a cycle with no schedule.
+//! The calls that end a cycle with no schedule, and that undo a leap of the clocks.
 
-use ledger::{Command, Ledger, Redate, Skip, check_first_start};
+use ledger::{
+    Command, ConfirmLeap, EventKind, Ledger, Record, Redate, Shelf, Skip, check_first_start,
+    when_clocks_went_back,
+};
 use protocol::calls::Done;
-use protocol::{Error, Role};
+use protocol::{Error, Role, Span};
 
 use super::Visit;
 
@@ -16,6 +19,27 @@ impl Visit<'_> {
             self.replica.compare_clocks().await;
         }
         self.commit(skip, Command::CatchUp).await
+    }
+
+    /// The timeline shows when the clocks went back, however long ago that was.
+    pub async fn confirm_leap(self, order: ConfirmLeap) -> Result<Done, Error> {
+        let cycle = order.cycle;
+        let present = self.read(|it| Ok(it.cycle().map(|it| it.number))).await?;
+        let span = Span {
+            limit: u32::MAX,
+            ..Span::cycles(cycle.saturating_sub(1), cycle)
+        };
+        let events = self.list(Shelf::Events, None, span, |record| match record {
+            Record::Event(it) => Some(it),
+            _ => None,
+        });
+        // A cycle whose gate closed before they went back is the leap's last.
+        let events = events.await?.into_iter();
+        let events = events.skip_while(|it| it.cycle < cycle && it.kind != EventKind::Closed);
+        let now = (present == Some(cycle)).then(|| self.replica.clock.agreed());
+        let put_right = when_clocks_went_back(events.map(|it| it.at).chain(now));
+        let confirmed = self.propose(Command::ConfirmLeap(order, put_right), None);
+        confirmed.await.map(|_| Done {})
     }
 
     /// Schedulers keep asking while a cycle is far ahead, so a refusal stays out of the log.

@@ -35,12 +35,13 @@ impl Visit<'_> {
             Ok::<_, Error>((
                 ledger.stretches(),
                 ledger.confirmed_leaps().clone(),
+                Vec::from_iter(ledger.voids().filter(|it| it.is_confirmed)),
                 present,
                 ledger.area_ids().count(),
                 owner,
             ))
         });
-        let (stretches, leaps, present, areas, owner) = bounds?;
+        let (stretches, leaps, voids, present, areas, owner) = bounds?;
         let first = stretches
             .iter()
             .fold(present.1, |first, it| first.min(it.start.1));
@@ -84,10 +85,15 @@ impl Visit<'_> {
                 }
             }
         }
+        let unless_void =
+            |line: Line| match voids.iter().any(|it| it.covers(line.cycle, line.start)) {
+                true => line.voided(),
+                false => line,
+            };
         Ok(Statement {
             since,
             until,
-            lines: standing.into_values().collect(),
+            lines: standing.into_values().map(unless_void).collect(),
             more: until < end,
         })
     }

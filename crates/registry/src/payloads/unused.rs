@@ -26,6 +26,13 @@ async fn tidy(fetcher: &Fetcher, machine: &Machine) -> io::Result<()> {
     for destination in fetcher.store.destinations().await? {
         if destination.cycle < last {
             let accepted = accepted_by(fetcher, machine, destination).await?;
+            // The same bytes may be another cycle's. This is too rare to be worth finding out.
+            let comes_twice = machine
+                .applied()
+                .state
+                .ledger
+                .may_come_twice(destination.start);
+            let accepted = accepted.filter(|_| !comes_twice);
             fetcher.store.sort_out(destination, accepted).await?;
         }
     }

@@ -300,7 +300,9 @@ impl Store {
         accepted: Option<BTreeSet<Digest>>,
     ) -> io::Result<()> {
         self.on_disk(move |packs, disk| {
-            if let Some(accepted) = accepted {
+            if let Some(accepted) = accepted
+                && !destination.has_come_again(disk)?
+            {
                 let mut unused = destination.uploads(disk)?;
                 unused.retain(|digest| !accepted.contains(digest));
                 packs.remove(disk, &unused)?;

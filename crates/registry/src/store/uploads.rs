@@ -1,8 +1,9 @@
 //! Lists the uploads for each cycle, so that those which it didn't accept can be removed.
 //!
 //! A payload is stored before its entry is proposed, so the entry may be refused or never made. But
-//! a payload names its first period, and only the cycle that starts then can accept it. So each
+//! a payload names its first period, and only a cycle that starts then can accept it. So each
 //! replica lists what it is sent for a cycle, and once that has ended, knows what is of no use.
+//! Where the exchange has gone back, two cycles have one start, and nothing of either is removed.
 
 use std::io;
 
@@ -14,12 +15,12 @@ use summary::Digest;
 
 const FOLDER: &str = "uploads";
 
-/// The one cycle that can accept a payload.
+/// The cycle that a payload was sent for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Destination {
     pub cycle: u64,
     /// Guards against a number that is used again, after the latest entries were lost.
-    start: Timestamp,
+    pub start: Timestamp,
 }
 
 impl Destination {
@@ -34,6 +35,12 @@ impl Destination {
     pub(super) fn all(disk: &dyn Disk) -> io::Result<Vec<Self>> {
         let names = disk.list(FOLDER)?;
         Ok(names.iter().filter_map(|it| Self::from_name(it)).collect())
+    }
+
+    /// Whether a later cycle with this start has a list, which a replica may have before it has applied the turn.
+    pub(super) fn has_come_again(self, disk: &dyn Disk) -> io::Result<bool> {
+        let is_later = |it: &Self| it.start == self.start && it.cycle > self.cycle;
+        Ok(Self::all(disk)?.iter().any(is_later))
     }
 
     /// Lists an upload, with no sync: a line that is lost or torn only leaves its payload in place.

@@ -33,6 +33,7 @@ pub enum Event {
     /// The registry's newest word, whatever the agent is at work on.
     Viewed(Box<Setting>),
     Unheeded(BTreeMap<String, Unheeded>),
+    Voids(Vec<ledger::Void>),
     /// Whether the registry waits for this area to confirm a tie.
     Unconfirmed(bool),
     /// The other copy has no document of switches that this one lacks.

@@ -312,6 +312,7 @@ impl State {
             Event::Unconfirmed(is_awaited) => self.take_unconfirmed(is_awaited),
             Event::NoOtherSwitches => self.take_all_switches(),
             Event::Unheeded(ties) => self.unheeded = Some(ties),
+            Event::Voids(voids) => self.steering.voids = voids,
             Event::Time(answers) => self.take_time(&answers),
             Event::Failed(checked) => self.failed = Some(*checked),
             Event::Unverifiable(cycle) => drop(self.failed.take_if(|it| it.0.cycle == cycle)),

@@ -32,6 +32,8 @@ pub struct Steering {
     /// For the running period, while it has no orders. It is in no file, and only raises an alarm.
     unordered: Option<Execution>,
     searches: u64,
+    /// As the registry last gave them.
+    pub voids: Vec<ledger::Void>,
     /// The periods that had outputs at the start.
     pub found: Vec<Timestamp>,
     /// While there are no orders: the hold that withdraws what the files have, and when it is due.
@@ -60,6 +62,7 @@ impl Steering {
             over: 0,
             unordered: None,
             searches: 0,
+            voids: Vec::new(),
             found: told.into_keys().collect(),
             unguarded: withdrawal.filter(|_| record.orders.is_empty()).map(stopgap),
         }
@@ -69,6 +72,7 @@ impl Steering {
     pub fn resume(&mut self, record: &Record, now: Duration) {
         *self = Self {
             searches: self.searches,
+            voids: take(&mut self.voids),
             unguarded: self.unguarded.take().filter(|_| record.orders.is_empty()),
             ..Self::new(record, record.told.clone(), None, now)
         };
@@ -143,7 +147,35 @@ impl State {
         self.note(Entry::Orders(orders));
     }
 
+    /// Holds the exchange in place of orders that came while the clocks were ahead.
+    fn hold_for_void_orders(&mut self) {
+        let (now, voids) = (self.now.steady, take(&mut self.steering.voids));
+        let is_void = |Execution { orders, .. }: &Execution| {
+            orders.schedule.is_some()
+                && voids.iter().any(|it| it.covers(orders.cycle, orders.start))
+        };
+        if let Some(first) = self.steering.executions.iter().position(is_void) {
+            // An entry replaces the orders of later periods too.
+            for mut execution in self.steering.executions.split_off(first) {
+                if is_void(&execution) {
+                    let Orders {
+                        cycle,
+                        start,
+                        is_live,
+                        ..
+                    } = *execution.orders;
+                    execution =
+                        Execution::new(Orders::hold(cycle, start, is_live).into(), None, None, now);
+                }
+                self.note(Entry::Orders(execution.orders.clone()));
+                self.steering.executions.push(execution);
+            }
+        }
+        self.steering.voids = voids;
+    }
+
     pub(super) fn steer(&mut self) {
+        self.hold_for_void_orders();
         let (mut executions, now) = (take(&mut self.steering.executions), self.now.steady);
         if self.is_ready() {
             let (time, earlier) = (self.time(), executions.len().saturating_sub(1));

@@ -76,10 +76,8 @@ fn only_an_administrators_word_opens_scheduled_periods_again() {
         (story.ledger.apply(entry, &mut story.records)).map_err(|it| it.rule)
     };
     let confirm = |cycle| {
-        Command::ConfirmLeap(ConfirmLeap {
-            cycle,
-            note: String::new(),
-        })
+        let note = String::new();
+        Command::ConfirmLeap(ConfirmLeap { cycle, note }, None)
     };
     let redate = Command::Redate(Redate {
         cycle: 7,
@@ -97,4 +95,37 @@ fn only_an_administrators_word_opens_scheduled_periods_again() {
     assert_eq!(apply_at(&mut story, 5, redate), Ok(Reply::Done));
     assert_eq!(story.ledger.cycle().unwrap().start, START + PERIOD * 6);
     assert_eq!(apply_at(&mut story, 5, confirm(7)), Ok(Reply::Repeat));
+}
+
+#[test]
+fn going_back_voids_only_earlier_cycles_of_the_periods_that_come_again() {
+    let mut story = Story::new();
+    story.catch_up(5);
+    (0..3).for_each(|_| story.cycle(None, [1.0, 0.0], None));
+    assert_eq!(story.redate(5, 2), Ok(2));
+    let voids = story.ledger.view("a").unwrap().voids;
+    let is_void = |cycle, period| {
+        voids
+            .iter()
+            .any(|it| it.covers(cycle, START + PERIOD * period))
+    };
+    assert!(is_void(2, 5) && is_void(4, 7) && !is_void(1, 0) && !is_void(9, 5));
+    let twice = (0..12).filter(|&it| story.ledger.may_come_twice(START + PERIOD * it));
+    assert!(twice.eq(2..=8));
+}
+
+/// Cycle 5 was open when the clocks went back into period 1. Nobody said so until it had ended.
+#[test]
+fn a_leap_can_be_confirmed_after_the_clocks_have_caught_up() {
+    let mut story = Story::new();
+    (0..6).for_each(|_| story.cycle(None, [1.0, 0.0], None));
+    let minute = |it| START + jiff::SignedDuration::from_mins(it);
+    assert_eq!(when_clocks_went_back([50, 51, 50, 52].map(minute)), None);
+    let put_right = when_clocks_went_back([50, 52, 21, 20, 40, 55].map(minute));
+    assert_eq!(put_right, Some(minute(20)));
+    let (cycle, note) = (5, String::new());
+    story.apply(Command::ConfirmLeap(ConfirmLeap { cycle, note }, put_right));
+    let void = story.ledger.voids().find(|it| it.is_confirmed).unwrap();
+    let voided = (1..=6).filter(|&it| void.covers(it, START + PERIOD * (it as i32 - 1)));
+    assert!(voided.eq(2..=4));
 }
