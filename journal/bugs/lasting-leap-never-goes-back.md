@@ -1,13 +1,13 @@
 # lasting-leap-never-goes-back
 
-State: fixed. Rank 2.
+State: fixed. Rank 1.
 
 - **Found by:** a model tester, on `bf7c8391`.
 - **How it showed:** Clocks were an hour ahead for 70 minutes. Once they were right, the next gate was 79 minutes off, with no alarm, and areas ran periods again that they had already run.
 - **Cause:** The periods that were passed over had truly passed, and those of the present had been published.
-- **Fix:** No process can tell this from clocks that are now wrong, so the alarm asks an administrator, who answers with `admin confirm-leap`. The periods that were scheduled too early then count as passed over, and the scheduler goes back as it does after a short leap. It still waits while most meters are ahead.
+- **Fix:** No process can tell this from clocks that are now wrong, so the alarm asks an administrator, who answers with `admin confirm-leap`. The periods that were scheduled too early then count as passed over, and the scheduler goes back as it does after a short leap. It still waits while most meters are ahead. [No rule can do without that answer](../void-cycles.md#a-lasting-leap-needs-a-person). It is taken at any later time, and also if the clocks were put right while a gate was closed.
 - **Cost:** No new schedule until the administrator answers. True readings still mix with the leap's, so what was delivered during it goes largely unpaid.
-- **Test:** `tests/bugs/cluster/lasting-leap-never-goes-back.py`, and `only_an_administrators_word_opens_scheduled_periods_again` in `crates/ledger`.
+- **Test:** `tests/bugs/cluster/lasting-leap-never-goes-back.py`, `a_leap_is_confirmed_wherever_in_a_cycle_it_ended` in `crates/simulation`, and `only_an_administrators_word_opens_scheduled_periods_again` in `crates/ledger`.
 
 ## Going back unasked
 

@@ -94,6 +94,21 @@ pub struct Fleet {
     pub areas: Vec<Area>,
 }
 
+/// Forms the cluster and opens its first cycle. Gives the administrator.
+pub async fn begin(site: &Site, start: Timestamp) -> Result<Client> {
+    let admin = site.connect(Role::Admin, "admin")?;
+    let members = (1..).zip(site.addresses());
+    let members = members.map(|(id, address)| Member { id, address });
+    admin
+        .call(Form {
+            members: members.collect(),
+        })
+        .await?;
+    let settings = Default::default();
+    admin.call(Begin { start, settings }).await?;
+    Ok(admin)
+}
+
 pub async fn start(
     folder: &Path,
     replicas: usize,
@@ -104,18 +119,9 @@ pub async fn start(
     (1..=replicas).try_for_each(|id| site.start(id))?;
     let connect = |role, name: &str| site.connect(role, name);
     let (admin, scheduler) = (
-        connect(Role::Admin, "admin")?,
+        begin(&site, start).await?,
         connect(Role::Scheduler, "scheduler")?,
     );
-    let members = (1..).zip(site.addresses());
-    let members = members.map(|(id, address)| Member { id, address });
-    admin
-        .call(Form {
-            members: members.collect(),
-        })
-        .await?;
-    let settings = Default::default();
-    admin.call(Begin { start, settings }).await?;
     let join = async |index| {
         let joining = enrol(admin.clone(), connect(Role::Area, &name(index))?, index);
         if index < areas {
@@ -170,7 +176,7 @@ async fn enrol(admin: Client, client: Client, index: usize) -> Result<Area> {
 }
 
 /// What an area always sends, apart from its poll.
-async fn stay_in_touch(
+pub async fn stay_in_touch(
     Area {
         name,
         client,

@@ -10,6 +10,7 @@ mod cycles;
 mod etcd;
 mod fleet;
 mod history;
+mod jam;
 mod links;
 mod publish;
 mod remote;
@@ -63,6 +64,8 @@ enum Mode {
     Cycles(cycles::Cycles),
     /// Time a calm cycle's results and patches, from a whole fleet that stays connected
     Calm(calm::Calm),
+    /// Time a start and three cycles of a fleet that is too large for its replicas' cores
+    Jam(jam::Jam),
     /// Time publishing and a calm cycle's summaries, as if each process had a machine's link
     Publish(publish::Publish),
     /// Time a restart on a long history, and a wiped replica that copies it
@@ -102,6 +105,9 @@ fn main() -> Result<()> {
         }),
         Some(Mode::Calm(calm)) => args.report("calm", |folder| {
             runtime.block_on(calm.run(folder, replicas, args.areas))
+        }),
+        Some(Mode::Jam(jam)) => args.report("jam", |folder| {
+            runtime.block_on(jam.run(folder, replicas, args.areas))
         }),
         Some(Mode::Publish(publish)) => args.report("publish", |folder| {
             runtime.block_on(publish.run(folder, replicas, args.areas))

@@ -48,7 +48,12 @@ impl Servers {
     }
 
     pub async fn kill_last(&mut self) -> Result<()> {
-        Ok(self.0.pop().context("none is running")?.kill().await?)
+        self.kill(self.0.len() - 1).await
+    }
+
+    /// By its place among those that run.
+    pub async fn kill(&mut self, place: usize) -> Result<()> {
+        Ok(self.0.remove(place).kill().await?)
     }
 
     pub async fn stop(self) -> Result<()> {
@@ -64,6 +69,10 @@ pub struct Site {
     pub servers: Servers,
     /// For the replicas that start from now on.
     pub history: Option<History>,
+    /// Their cores, as for `taskset -c`.
+    pub cores: Option<String>,
+    /// Another build of this program, to run them.
+    pub program: Option<PathBuf>,
     folder: PathBuf,
     authority: Authority,
     addresses: Vec<SocketAddr>,
@@ -76,6 +85,8 @@ impl Site {
         Ok(Self {
             servers: Servers::default(),
             history: None,
+            cores: None,
+            program: None,
             folder: folder.to_owned(),
             authority: Authority::create(&folder.join("authority"))?,
             addresses,
@@ -109,7 +120,16 @@ impl Site {
             identity: self.issue(Role::Replica, &format!("registry-{id}"))?,
             replicas: peers.map(|(id, address)| Peer { id, address }).collect(),
         })?;
-        (self.servers).start(Command::new(std::env::current_exe()?).args(["--serve", &config]))
+        let program = self
+            .program
+            .clone()
+            .map_or_else(std::env::current_exe, Ok)?;
+        let mut command = Command::new(&program);
+        if let Some(cores) = &self.cores {
+            command = Command::new("taskset");
+            command.args(["-c", cores]).arg(program);
+        }
+        self.servers.start(command.args(["--serve", &config]))
     }
 
     /// How long it is until a replica serves, and lacks nothing.
@@ -127,7 +147,11 @@ impl Site {
     }
 
     pub fn connect_to(&self, replicas: Vec<String>, role: Role, name: &str) -> Result<Client> {
-        Client::connect(&Connection {
+        Client::connect(&self.connection(replicas, role, name)?)
+    }
+
+    pub fn connection(&self, replicas: Vec<String>, role: Role, name: &str) -> Result<Connection> {
+        Ok(Connection {
             replicas,
             identity: self.issue(role, name)?,
             history: None,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flexgate_simulation::{Loss, World};
 use jiff::{SignedDuration, Timestamp};
-use ledger::{Close, Skip};
+use ledger::{Close, ConfirmLeap, Redate, Skip};
 use protocol::calls::Ping;
 
 use crate::damage::remove_replica;
@@ -89,4 +89,57 @@ fn the_only_voter_goes_by_its_own_clock_whoever_else_it_lists() {
     let health = health.unwrap().unwrap();
     assert!(!health.time_is_doubtful, "a new scheduler would wait");
     assert!(health.stamps_ahead_s.abs() < 1.0, "{health:?}");
+}
+
+#[test]
+fn a_leap_is_confirmed_wherever_in_a_cycle_it_ended() {
+    for (is_gate_closed, is_answer_late) in [(false, false), (true, false), (false, true)] {
+        let mut world = world(33, 3);
+        let set_clocks = |world: &mut World, minutes| {
+            let skew = SignedDuration::from_mins(minutes);
+            (REPLICAS[..3].iter()).for_each(|name| world.set_skew(name, skew));
+            world.run_for(Duration::from_secs(2));
+        };
+        set_clocks(&mut world, 60);
+        (0..4).for_each(|_| world.run_cycle().unwrap());
+        let schedulers = ["scheduler-1", "scheduler-2"];
+        if is_gate_closed {
+            schedulers
+                .iter()
+                .for_each(|it| world.kill(it, Loss::Unsynced));
+            let admin = world.admin();
+            world
+                .call(LONG, async move { admin.close(6).await })
+                .unwrap()
+                .unwrap();
+        }
+        set_clocks(&mut world, 0);
+        schedulers.iter().for_each(|it| world.start(it));
+        world.kill("a1", Loss::Process);
+        world.start("a1");
+        world.run_for(Duration::from_secs(5));
+        if is_answer_late {
+            set_clocks(&mut world, 70);
+        }
+        let admin = world.admin();
+        let answered = world.call(LONG, async move {
+            let (cycle, note) = (admin.overview().await?.cycle.number, String::new());
+            admin.call(ConfirmLeap { cycle, note }).await?;
+            if !is_answer_late {
+                let (start, cause) = (Timestamp::UNIX_EPOCH + 2 * summary::PERIOD, String::new());
+                admin
+                    .call(Redate {
+                        cycle,
+                        start,
+                        cause,
+                    })
+                    .await?;
+            }
+            admin.view("a1").await.map(|it| (cycle, it.voids))
+        });
+        let (cycle, voids) = answered.unwrap().unwrap();
+        assert_eq!(cycle, 6 + u64::from(is_gate_closed));
+        let confirmed = voids.iter().find(|it| it.is_confirmed).unwrap();
+        assert!(confirmed.covers(2, Timestamp::UNIX_EPOCH + summary::PERIOD));
+    }
 }
