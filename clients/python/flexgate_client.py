@@ -28,6 +28,8 @@ FIRST_ATTEMPT_S = 3.0
 WATCH_MS = 2000
 MAX_WAIT_MS = 60_000
 MAX_LISTED = 10_000
+# The `seen` of each order that has had no final answer, by its replicas, method and bytes.
+_UNANSWERED: dict[tuple[frozenset[str], str, bytes], int] = {}
 
 
 class RegistryError(Exception):
@@ -36,6 +38,8 @@ class RegistryError(Exception):
     def __init__(self, error: grpc.RpcError | OSError) -> None:
         # How long a busy replica asks to be left alone.
         self.retry_after_s = 0.0
+        # That of an order. Another process that repeats the order must set it.
+        self.seen: int | None = None
         if isinstance(error, OSError):
             super().__init__(str(error))
             self.code: grpc.StatusCode = grpc.StatusCode.UNAVAILABLE
@@ -76,10 +80,25 @@ class Client:
 
         If it gives up after an attempt that may have taken effect, the failure is `unknown`.
         An order with no `seen` is given the present revision, so no repeat can undo a later one.
+        Until it has had a final answer, the same order from this process gets the same revision.
         """
-        if isinstance(request, ORDERS) and not request.HasField("seen"):
-            request = copy.deepcopy(request)
-            request.seen = self.overview().revision
+        if not isinstance(request, ORDERS) or request.HasField("seen"):
+            return self._send(method, request, reply)
+        key = (frozenset(self._addresses), method, request.SerializeToString(deterministic=True))
+        request = copy.deepcopy(request)
+        seen = _UNANSWERED.get(key)
+        request.seen = _UNANSWERED[key] = self.overview().revision if seen is None else seen
+        try:
+            answer = self._send(method, request, reply)
+        except RegistryError as error:
+            error.seen = request.seen
+            if error.code not in TRANSIENT:
+                _UNANSWERED.pop(key, None)
+            raise
+        _UNANSWERED.pop(key, None)
+        return answer
+
+    def _send(self, method: str, request: Message, reply: type[Reply]) -> Reply:
         wait_s = min(getattr(request, "wait_ms", 0), MAX_WAIT_MS) / 1000
         deadline = time.monotonic() + wait_s + self._timeout_s
         attempt_s, in_doubt = FIRST_ATTEMPT_S, False

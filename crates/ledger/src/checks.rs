@@ -58,7 +58,8 @@ impl Command {
             }
             Self::Switch(_, switch)
             | Self::SwitchV4(_, switch)
-            | Self::SwitchThatCame(_, switch, _) => {
+            | Self::SwitchThatCameV8(_, switch, _)
+            | Self::ReportSwitch(_, switch, _) => {
                 check_name(&switch.tie).and(check_name(&switch.feeder))
             }
             Self::Submit(submit, _) | Self::SubmitV5(submit, _) | Self::SubmitV4(submit) => {

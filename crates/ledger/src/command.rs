@@ -64,9 +64,9 @@ pub enum Command {
     /// The same.
     SetStandingV5(SetStanding, u64),
     /// The same.
-    AddTie(AddTie, u64),
+    AddTieV8(AddTie, u64),
     DeclareV5(Declare, bool),
-    /// With the neighbour that reports it, or `None` for an administrator.
+    /// An administrator's, with `None`. Up to log version 8, a neighbour's came with its name.
     Switch(Option<String>, Switch),
     Report(Report),
     /// With its deadline.
@@ -106,15 +106,14 @@ pub enum Command {
     /// A scheduler's skip.
     CatchUp(Skip),
     Redate(crate::Redate),
-    Sweep(crate::Sweep),
+    SweepV8(crate::Sweep),
     /// The leader's own, before the first write after a restore or an override.
     DoubtTies,
     Deliver(crate::Deliver),
     NoteInputs(crate::NoteInputs),
     CloseV8(Close, u32),
     ConfirmLeapV8(crate::ConfirmLeap),
-    /// A neighbour's [`Self::Switch`], with when it first had that news.
-    SwitchThatCame(String, Switch, Timestamp),
+    SwitchThatCameV8(String, Switch, Timestamp),
     /// With [`crate::Published::pieces`].
     Publish(Publish, Particulars, Vec<Digest>),
     /// With the ledger's revision before it was first sent.
@@ -124,6 +123,11 @@ pub enum Command {
     Refreeze(crate::Refreeze),
     /// With [`crate::when_clocks_went_back`], for its cycle and the one before.
     ConfirmLeap(crate::ConfirmLeap, Option<Timestamp>),
+    /// With the ledger's revision before it was first sent.
+    AddTie(AddTie, u64),
+    /// A neighbour's, with when it first had that news.
+    ReportSwitch(String, Switch, Option<Timestamp>),
+    Sweep(crate::Sweep),
 }
 
 /// Opens cycle 1.

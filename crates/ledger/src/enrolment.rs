@@ -95,6 +95,7 @@ impl Ledger {
         }
         let detail = format!("{} by an administrator: {}", change.standing, change.note);
         area.tell(id, step, EventKind::Standing, detail);
+        self.keyless.remove(id);
         self.note_leaving(id, was.may_call() && change.standing == Standing::Retired);
         Ok(Reply::Done)
     }

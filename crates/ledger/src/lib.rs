@@ -135,6 +135,10 @@ pub struct Ledger {
     lulls: lull::Lulls,
     /// By confirmed leap, the first stamp after the clocks had gone back.
     clocks_put_right: BTreeMap<u64, jiff::Timestamp>,
+    /// When each tie of a live exchange was added.
+    ties_added: BTreeMap<String, jiff::Timestamp>,
+    /// The areas whose certificates were all revoked after they were retired. Any newer one is a buyer's.
+    keyless: BTreeSet<String>,
 }
 
 impl Ledger {
@@ -173,12 +177,14 @@ impl Ledger {
         match command {
             Command::Begin(begin) => self.begin(begin, step),
             Command::Enrol(enrol, seen) => self.order_enrolment(enrol, seen, step),
-            Command::AddTie(add, seen) => self.order(add, seen, step),
+            Command::AddTie(add, seen) => self.order_tie(add, seen, step),
+            Command::AddTieV8(add, seen) => self.order(add, seen, step),
             Command::RemoveTie(remove, seen) => self.order(remove, seen, step),
             Command::SetStanding(change, seen) => self.change_standing(change, seen, step),
             Command::Revoke(revoke) => self.revoke(revoke, step),
             Command::RevokeAll(order) => self.revoke_all(order, step),
             Command::Sweep(sweep) => self.sweep(sweep, step),
+            Command::SweepV8(sweep) => self.sweep_v8(sweep, step),
             Command::Certify(certify) => self.certify(certify, step),
             Command::Renew(renewed) => self.renew(renewed, step),
             Command::Note(note) => {
@@ -198,7 +204,10 @@ impl Ledger {
             }
             Command::Reject(stamp, cause) => self.reject(stamp, cause, step),
             Command::Switch(by, switch) => self.switch(by, switch, step),
-            Command::SwitchThatCame(area, switch, came) => {
+            Command::ReportSwitch(area, switch, came) => {
+                self.report_switch(area, switch, came, step)
+            }
+            Command::SwitchThatCameV8(area, switch, came) => {
                 self.switch_that_came(area, switch, came, step)
             }
             Command::ConfirmLeap(order, put_right) => self.confirm_leap(order, put_right, step),

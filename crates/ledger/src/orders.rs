@@ -32,6 +32,7 @@ impl Command {
                 | SetStanding(..)
                 | SetStandingV5(..)
                 | AddTie(..)
+                | AddTieV8(..)
                 | RemoveTie(..)
                 | Switch(None, _)
         )
@@ -63,9 +64,11 @@ impl Ledger {
     pub(crate) fn order_enrolment(&mut self, enrol: Enrol, seen: u64, step: &mut Step) -> Outcome {
         let (id, buyer) = (enrol.area.clone(), enrol.operator.clone());
         let sold = self.areas.get(&id).filter(|it| it.operator != buyer);
-        let seller = sold.map(|it| (it.operator.clone(), self.has_lost_its_keys(&id, it)));
+        let seller = sold.map(|it| it.operator.clone());
         let reply = self.order_enrolment_v8(enrol, seen, step)?;
-        if let (Reply::Done, Some((seller, false))) = (reply, seller) {
+        if let (Reply::Done, Some(seller)) = (reply, seller)
+            && !self.keyless.remove(&id)
+        {
             self.end_keys(&id, format!("transferred from {seller} to {buyer}"), step)?;
             // Whoever saved it can't verify a schedule now.
             let area = self.area_mut(&id)?;

@@ -5,7 +5,6 @@ use std::ops::Range;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::area::Area;
 use crate::checks::{MAX_TEXT_BYTES, check_text};
 use crate::outcome::require;
 use crate::record::Step;
@@ -85,6 +84,25 @@ impl Ledger {
     }
 
     pub(crate) fn sweep(&mut self, sweep: Sweep, step: &mut Step) -> Outcome {
+        let is_retired = |id: &&str| {
+            self.area(id)
+                .is_ok_and(|it| it.standing == Standing::Retired)
+        };
+        let area = sweep
+            .order
+            .identity
+            .strip_prefix("area:")
+            .filter(is_retired);
+        let keyless = area
+            .filter(|_| sweep.order.keep.is_none())
+            .map(str::to_owned);
+        let reply = self.sweep_v8(sweep, step)?;
+        self.keyless
+            .extend(keyless.filter(|_| reply == Reply::Done));
+        Ok(reply)
+    }
+
+    pub(crate) fn sweep_v8(&mut self, sweep: Sweep, step: &mut Step) -> Outcome {
         let (identity, at) = (sweep.order.identity.clone(), sweep.order.issued_before);
         let reply = self.revoke_all(sweep.order, step)?;
         if let Some(until) = sweep.unaware_before {
@@ -100,11 +118,6 @@ impl Ledger {
         let orders = self.revoked_identities.get(&identity_of(area))?.iter();
         let whole = orders.filter(|it| it.keep.is_none());
         whole.map(|it| it.issued_before).max()
-    }
-
-    /// Whether all were revoked after it was retired. Any that is newer was then signed for its buyer.
-    pub(crate) fn has_lost_its_keys(&self, id: &str, area: &Area) -> bool {
-        area.standing == Standing::Retired && self.keys_stand_from(id) >= Some(area.changed_at)
     }
 
     /// Revokes an area's certificates up to this second's, and those that were shown with a later date.

@@ -17,6 +17,8 @@ use crate::{
 
 /// How far ahead of the registry's clock a plant's may be, and still count as right.
 pub(crate) const CLOCK_TOLERANCE: SignedDuration = SignedDuration::from_secs(5);
+/// A switch that is dated further ahead may not have happened yet.
+const MOST_AHEAD: SignedDuration = SignedDuration::from_mins(1);
 /// After this many cycles with no result, an area's last outputs ended before any reading that counts.
 const MOST_MISSED: u64 = 8;
 
@@ -35,6 +37,47 @@ impl Area {
 }
 
 impl Ledger {
+    pub(crate) fn order_tie(&mut self, add: AddTie, seen: u64, step: &mut Step) -> Outcome {
+        let id = add.tie.clone();
+        let reply = self.order(add, seen, step)?;
+        if reply == Reply::Done && self.settings.live {
+            self.ties_added.insert(id, step.at);
+        }
+        Ok(reply)
+    }
+
+    /// An untimely report moves no section without a dispute, and settles none. One that is dated well ahead
+    /// may be a plan. One from before the tie was added contradicts that order, unless it may have crossed it.
+    pub(crate) fn report_switch(
+        &mut self,
+        area: String,
+        switch: Switch,
+        came: Option<Timestamp>,
+        step: &mut Step,
+    ) -> Outcome {
+        let added = self.ties_added.get(&switch.tie);
+        let is_untimely = |at: Timestamp| {
+            at.duration_since(step.at) > MOST_AHEAD
+                || added.is_some_and(|it| it.duration_since(at) > PERIOD)
+        };
+        let is_doubtful = self.settings.live
+            && switch.at.is_some_and(is_untimely)
+            && (self.tie(&switch.tie)).is_some_and(|it| it.disputed || it.feeder != switch.feeder);
+        let id = switch.tie.clone();
+        let reply = match came {
+            Some(came) => self.switch_that_came(area, switch, came, step)?,
+            None => self.switch(Some(area), switch, step)?,
+        };
+        if is_doubtful && reply == Reply::Done && !self.ties[&id].disputed {
+            let tie = Tie {
+                disputed: true,
+                ..self.ties[&id].clone()
+            };
+            self.set_tie(id, tie, step)?;
+        }
+        Ok(reply)
+    }
+
     pub(crate) fn add_tie(&mut self, add: AddTie, step: &mut Step) -> Outcome {
         let (id, feeder) = (add.tie.clone(), add.feeder.clone());
         let reply = self.join(add, step)?;
@@ -81,6 +124,7 @@ impl Ledger {
             );
         }
         self.ties.remove(&id);
+        self.ties_added.remove(&id);
         self.settle_tie(&id, None);
         for name in ends {
             self.forget_section(name, &id);

@@ -25,7 +25,7 @@ mod wire;
 pub use calls::{Health, Member, Span, Submission};
 pub use client::{Bases, Client, Connection, History, PlanWatch, Session, Survey, Vetted};
 pub use error::Error;
-pub use grpc::{Grpc, MOST_UNREAD_BYTES, Resolver, Trunk, pair, serve};
+pub use grpc::{Grpc, MOST_UNREAD_BYTES, Resolver, Trunk, pair, serve, serve_beside};
 pub use identity::{Caller, Credentials, Identity, Line, Role, read_serial};
 pub use membership::{Expected, Membership};
 pub use memo::Memo;

@@ -158,6 +158,8 @@ impl Limping {
     async fn judge_others(&self) -> Infallible {
         let mut records = BTreeMap::<ReplicaId, Record>::new();
         let mut round = SCOUT;
+        // A steady pause could keep in step with the turns of a process under a quota.
+        let mut shares = [1.0, 0.83, 0.94, 0.77, 0.89].into_iter().cycle();
         loop {
             let voters = BTreeSet::from_iter(self.node.log.voters().into_iter().flatten());
             records.retain(|id, _| voters.contains(id));
@@ -167,13 +169,14 @@ impl Limping {
             let is_scout = round.bytes == SCOUT.bytes;
             let is_new =
                 |(&id, it): (_, &Record)| it.round_trip.is_none() && self.peers.is_in_touch(id);
+            // This one goes first. A starved process would answer it in the turn that the empty one had waited for.
+            let times = self.echo_all(&records, round.bytes).await;
             if is_scout || records.iter().any(is_new) {
                 for (id, took) in self.echo_all(&records, 0).await {
                     let least = &mut records.entry(id).or_default().round_trip;
                     *least = Some(least.map_or(took, |it| took.min(it + DRIFT)));
                 }
             }
-            let times = self.echo_all(&records, round.bytes).await;
             let timings = compare(&records, &times, voters.len() / 2, round.late);
             let longest = times.values().copied().max().unwrap_or_default();
             let lasted = match is_scout {
@@ -198,7 +201,8 @@ impl Limping {
                 _ => SCOUT,
             };
             if !has_news {
-                sleep(round.pause).await;
+                let share = shares.next().filter(|_| round.bytes == SCOUT.bytes);
+                sleep(round.pause.mul_f64(share.unwrap_or(1.0))).await;
             }
         }
     }

@@ -8,6 +8,7 @@ use disk::RealDisk;
 use jiff::Timestamp;
 use protocol::{Revoked, Trunk};
 use tokio::net::TcpSocket;
+use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::backup::{is_backup, note_stores};
@@ -30,18 +31,22 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let threads = std::thread::available_parallelism()?
         .get()
         .clamp(2, MAX_THREADS);
-    // One for each of those, and one for this thread.
+    // One for each thread of a runtime, and one for this thread.
     crate::os::share_heaps(threads + 1);
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime
-        .worker_threads(threads)
-        .max_blocking_threads(DISK_THREADS)
-        .enable_all()
-        .build()?
-        .block_on(serve(config))
+    let runtime = |name| {
+        (Builder::new_multi_thread().thread_name(name))
+            .worker_threads(threads)
+            .max_blocking_threads(DISK_THREADS)
+            .enable_all()
+            .build()
+    };
+    // A runtime takes its tasks in turn. On one, Raft's heartbeats and the gate's calls would wait
+    // behind thousands of areas' calls, and each election would bring more of those.
+    let (own, fleet) = (runtime("replica")?, runtime("fleet")?);
+    own.block_on(serve(config, fleet.handle()))
 }
 
-async fn serve(config: Config) -> anyhow::Result<()> {
+async fn serve(config: Config, fleet: &Handle) -> anyhow::Result<()> {
     let addresses = config.addresses()?;
     let retention = config.history.as_ref().map(History::open);
     let retention = retention.transpose().context("history")?;
@@ -57,7 +62,9 @@ async fn serve(config: Config) -> anyhow::Result<()> {
             _ => Clock::confirmed,
         };
         let (trunk, clock) = (Trunk::new(&config.identity, silence)?, clock.clone());
-        let trunk = trunk.dating_by(move || date(clock.get()?));
+        let trunk = trunk
+            .dating_by(move || date(clock.get()?))
+            .on(Handle::current());
         anyhow::Ok(Arc::new(trunk.refusing(revoked.clone())) as _)
     })?;
     let disk = Arc::new(RealDisk::open(&config.state)?);
@@ -72,7 +79,8 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     if let Err(error) = note_stores(&*disk, stores) {
         tracing::warn!("backups won't find the history's stores: {error:#}");
     }
-    let listener = listen(&config).with_context(|| format!("can't listen on {}", config.listen))?;
+    let listener =
+        listen(&config, fleet).with_context(|| format!("can't listen on {}", config.listen))?;
     let memory = crate::memory::folder_for(&config.state).inspect_err(|error| {
         tracing::warn!(
             "it can't use /dev/shm, so its next start will wait as after a reboot: {error:#}"
@@ -109,10 +117,13 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         replica.hand_over().await;
     };
     tracing::info!(id = config.id, address = %config.listen, "listening");
+    let (keys, urgent) = (config.identity.clone(), Some(Handle::current()));
+    let serving =
+        fleet.spawn(async move { protocol::serve_beside(listener, &keys, front, urgent).await });
     tokio::select! {
         // On this thread, each of its timers would wake two.
         error = tokio::spawn(running) => Err(anyhow!(error?).context("the replica has failed")),
-        Err(error) = protocol::serve(listener, &config.identity, front) => Err(error),
+        failed = serving => match failed?? {},
         () = stop => Ok(()),
     }
 }
@@ -122,7 +133,8 @@ fn processor_time() -> Duration {
     used.try_into().unwrap_or_default()
 }
 
-fn listen(config: &Config) -> std::io::Result<tokio::net::TcpListener> {
+fn listen(config: &Config, runtime: &Handle) -> std::io::Result<tokio::net::TcpListener> {
+    let _entered = runtime.enter();
     let socket = if config.listen.is_ipv4() {
         TcpSocket::new_v4()
     } else {

@@ -24,7 +24,7 @@ def check():
         x.submit_all(1)
         x.gate()
     x.run("admin", "back-up", x.state(x.leader()), "backup")
-    shutil.copytree(TOP / "backup", TOP / "copy", ignore=shutil.ignore_patterns("backup-v8-*"))
+    shutil.copytree(TOP / "backup", TOP / "copy", ignore=shutil.ignore_patterns("backup-v9-*"))
     x.stop_all()
     for n in x.members:
         x.wipe(n)

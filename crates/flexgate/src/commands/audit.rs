@@ -163,14 +163,15 @@ impl Evidence {
 fn prove_again(schedule: &Schedule, proof: &Path, proving: &Proving) -> Result<String> {
     let (verdict, digest) = proving.run(|options| proofs::archive::reprove_with(proof, options))?;
     // Only its own label says that an earlier release made a proof. The schedule's ID vouches for its age.
-    let labelled = match verdict.validity {
-        grid::Validity::Outdated(grid::Edition::Fifth) => 5,
-        grid::Validity::Outdated(grid::Edition::Fourth) => 4,
+    // Schedulers are upgraded before areas, so the schedule may be one release newer.
+    let newest_schedule = match verdict.validity {
+        grid::Validity::Outdated(grid::Edition::Fifth) => 6,
+        grid::Validity::Outdated(grid::Edition::Fourth) => 5,
         grid::Validity::Outdated(_) => 3,
         _ => u8::MAX,
     };
     ensure!(
-        schedule.edition() <= labelled,
+        schedule.edition() <= newest_schedule,
         "its set holds only for the files as a release before this schedule's read them, and not as they are read today"
     );
     conclude(&verdict)?;

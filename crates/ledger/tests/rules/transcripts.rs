@@ -38,6 +38,7 @@ transcripts! {
     late_writes_and_twins,
     refreezing,
     lulls,
+    untimely_switches,
     transfers,
     declared_drifts,
     withdrawal_after_orders,
@@ -57,9 +58,14 @@ transcripts! {
     one_area_harms_only_itself
 }
 
+/// The exchange is a live one if the first line says so.
 fn play(transcript: &str) {
+    let settings = Settings {
+        live: transcript.starts_with("# Live."),
+        ..Settings::default()
+    };
     let mut player = Player {
-        ledger: begun(Settings::default()),
+        ledger: begun(settings),
         records: Vec::new(),
         writes: 0,
         marks: BTreeMap::new(),
@@ -119,6 +125,7 @@ impl<'a> Words<'a> {
             price_per_mwh: self.get("price", 0.0),
             supply_voltage_pu: given("low").map(|low| [low, self.get("high", 1.1)]),
             interface_voltage_pu: given("band").map(|low| [low, low + 0.02]),
+            forecast_error: given("error").map(|load| ForecastError { load, solar: 0.0 }),
             limits: given("mva").map(Limits::either_way),
             ..Terms::default()
         }
@@ -353,9 +360,11 @@ impl Player {
                     token: words.get("token", self.writes),
                 };
                 let came = START + SignedDuration::from_mins(words.get("came", 0));
-                match (by, words.options.contains_key("came")) {
-                    (Some(area), true) => Command::SwitchThatCame(area, switch, came),
-                    (by, _) => Command::Switch(by, switch),
+                match by {
+                    Some(area) => {
+                        Command::ReportSwitch(area, switch, words.options.get("came").map(|_| came))
+                    }
+                    None => Command::Switch(None, switch),
                 }
             }
             ["report", area, verdict] => {
@@ -405,13 +414,16 @@ impl Player {
                 seconds: seconds.parse().unwrap(),
                 cause: "stragglers".into(),
             }),
-            ["revoke-identity", identity, second] => Command::RevokeAll(RevokeAll {
-                identity: identity.into(),
-                issued_before: Timestamp::from_second(second.parse().unwrap()).unwrap(),
-                keep: None,
-                keep_issued: None,
-                note: "lost".into(),
-                notice: None,
+            ["revoke-identity", identity, second] => Command::Sweep(Sweep {
+                order: RevokeAll {
+                    identity: identity.into(),
+                    issued_before: Timestamp::from_second(second.parse().unwrap()).unwrap(),
+                    keep: None,
+                    keep_issued: None,
+                    note: "lost".into(),
+                    notice: None,
+                },
+                unaware_before: None,
             }),
             ["revoke-certificate", serial] => Command::Revoke(Revoke {
                 serial: serial.into(),

@@ -4,6 +4,7 @@
 //! safe, and leaves the call's fate unknown.
 
 mod bases;
+mod crowding;
 mod hedge;
 mod history;
 mod inputs;

@@ -24,6 +24,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::crowding::Crowding;
 use super::hedge::Hedges;
 use super::rhythm::Rhythm;
 use crate::calls::{
@@ -38,6 +39,8 @@ const PING_POLL_AFTER: Duration = Duration::from_secs(1);
 /// The whole fleet is always in a poll, so it sends no ping while heartbeats do that job. Only when
 /// a schedule is near does it send one between each two, so that a silent replica hides that for less long.
 const BEAT_VOUCHES_FOR: Duration = HEARTBEAT.saturating_add(Duration::from_millis(500));
+/// In a cluster that is so crowded, heartbeats do that job for every call.
+const BEATS_SUFFICE: Duration = Duration::from_secs(1);
 /// The time between pings doubles up to this, or a slow cluster would be sent mostly pings. An area
 /// that waits for a schedule starts there, since the whole fleet does so during a solve.
 const PING_SLOWLY: Duration = Duration::from_millis(600);
@@ -88,6 +91,7 @@ pub struct Replicas {
     rhythm: Mutex<Rhythm>,
     /// When a replica last answered a ping before any other did, and how long that took.
     last_ping: Mutex<Option<(Instant, Duration)>>,
+    crowding: Mutex<Crowding>,
     /// Since when it has had nothing but failures.
     failing_since: Mutex<Option<Instant>>,
     random: Mutex<StdRng>,
@@ -117,6 +121,7 @@ impl Replicas {
             crossing_at: Mutex::default(),
             last_beat: Mutex::default(),
             rhythm: Mutex::default(),
+            crowding: Mutex::default(),
             failing_since: Mutex::default(),
             last_ping: Mutex::default(),
             configured: addresses,
@@ -330,13 +335,17 @@ impl Replicas {
             if midway.is_none() && vouched().is_some() {
                 continue;
             }
+            if self.crowding() >= BEATS_SUFFICE && self.took_beat(home).is_some() {
+                continue;
+            }
+            self.await_turn_to_ping().await;
             let has_stopped = AtomicBool::new(false);
             let note_stop = || has_stopped.store(true, Relaxed);
             let is_held_up = |before| !has_stopped.load(Relaxed) && self.is_crossing(home, before);
             let rival = async {
                 loop {
                     let before = self.transport.flow(home);
-                    sleep(head_start.max(self.allowance_for_lag())).await;
+                    sleep((head_start.max(self.allowance_for_lag())).max(self.crowding())).await;
                     if !is_held_up(before) {
                         let stagger = STAGGER.max(self.allowance_for_lag() / LAGS_WAITED);
                         let next = self.first_other_serving(home, stagger).await;
@@ -352,6 +361,18 @@ impl Replicas {
                 next = rival => return next,
             }
         }
+    }
+
+    async fn await_turn_to_ping(&self) {
+        let take_turn = || self.crowding.lock().expect("no holder panics").take_turn();
+        while let Err(due) = take_turn() {
+            sleep_until(due).await;
+        }
+    }
+
+    /// How far apart its pings must be. It is zero unless the whole cluster is slow.
+    pub fn crowding(&self) -> Duration {
+        self.crowding.lock().expect("no holder panics").gap()
     }
 
     /// A busy replica's machine still acknowledges what it is sent. One that doesn't has lost its power
@@ -402,7 +423,7 @@ impl Replicas {
     }
 
     async fn until_serving(&self, address: &str, pause: Duration, note_stop: impl Fn()) {
-        let mut limit = PING_LIMIT;
+        let mut limit = PING_LIMIT.max(2 * self.crowding());
         loop {
             let sent = Instant::now();
             match timeout(limit, self.call_at(address, Ping {})).await {
@@ -412,6 +433,7 @@ impl Replicas {
                     if !self.is_crossing(address, None) {
                         let ping = Some((Instant::now(), sent.elapsed()));
                         *self.last_ping.lock().expect("no holder panics") = ping;
+                        (self.crowding.lock().expect("no holder panics")).note(sent.elapsed());
                     }
                     return;
                 }
@@ -431,7 +453,8 @@ impl Replicas {
     /// Returns the least pause before the next try.
     fn note_failure(&self) -> Duration {
         let mut since = self.failing_since.lock().expect("no holder panics");
-        (since.get_or_insert_with(Instant::now).elapsed() / OUTAGE_PAUSE.0).min(OUTAGE_PAUSE.1)
+        let outage = since.get_or_insert_with(Instant::now).elapsed();
+        ((outage / OUTAGE_PAUSE.0).min(OUTAGE_PAUSE.1)).max(self.crowding() / 2)
     }
 
     fn allowance_for_lag(&self) -> Duration {

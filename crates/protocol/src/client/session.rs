@@ -149,7 +149,9 @@ impl Session {
                 biased;
                 _ = due.tick() => {
                     // On a narrow link, the last may be queued behind a summary.
-                    if answered < sent {
+                    // In a crowded cluster it is only late, which matters only beside a rival.
+                    let is_crowded = self.client.replicas.crowding() >= HEARTBEAT;
+                    if answered < sent && (!is_crowded || self.has_rival.load(Relaxed)) {
                         let beat = self.client.replicas.call_elsewhere(sent, self.heartbeat());
                         under_way.push(timeout(BEAT_LIMIT, beat.map(|_| (0, None)).boxed()));
                     }

@@ -13,6 +13,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use jiff::Timestamp;
 use rustls::ClientConfig;
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
@@ -55,6 +56,8 @@ pub struct Dialler<C> {
     silence: Duration,
     revoked: Revoked,
     dates: Arc<Dates>,
+    /// Where its connections live, if not with the caller that first needs them.
+    runtime: Option<Handle>,
     links: Mutex<HashMap<String, Link<C>>>,
 }
 
@@ -83,6 +86,7 @@ impl<C: Carrier> Dialler<C> {
             silence,
             revoked: Revoked::default(),
             dates: Arc::new(Dates::of(credentials)?),
+            runtime: None,
             links: Mutex::default(),
         })
     }
@@ -96,6 +100,12 @@ impl<C: Carrier> Dialler<C> {
     pub fn dating_by(self, agreed: impl Fn() -> Option<Timestamp> + Send + Sync + 'static) -> Self {
         let dates = self.dates.by(agreed);
         Self { dates, ..self }
+    }
+
+    /// Keeps its connections on this runtime, whoever dials them.
+    pub fn on(self, runtime: Handle) -> Self {
+        let runtime = Some(runtime);
+        Self { runtime, ..self }
     }
 
     /// Looks names up with this in place of the system's resolver.
@@ -198,7 +208,14 @@ impl<C: Carrier> Dialler<C> {
         // It runs as a task, so that a caller who gives up doesn't waste the handshake.
         let names = self.names.clone();
         let line = dial(address.to_owned(), names, Arc::new(dated), self.silence);
-        let line = line.boxed().shared();
+        let line = match &self.runtime {
+            Some(runtime) => (runtime
+                .spawn(line)
+                .map(|it| it.map_err(|it| it.to_string())?))
+            .boxed(),
+            None => line.boxed(),
+        };
+        let line = line.shared();
         tokio::spawn(line.clone());
         line
     }

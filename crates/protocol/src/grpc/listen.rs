@@ -14,6 +14,7 @@ use hyper::server::conn::http2::Builder;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::AsyncBufReadExt;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -62,6 +63,8 @@ const LAST_WORDS: Duration = Duration::from_secs(2);
 /// What the connections to one port share.
 struct Port {
     handler: Arc<dyn Handler>,
+    /// For the connections that must not queue behind the fleet's.
+    urgent: Option<Handle>,
     clients: Room<Identity>,
     quotas: Mutex<BTreeMap<Identity, Quota>>,
     /// Each connection's caller. The sender is dropped once that is revoked.
@@ -74,6 +77,16 @@ pub async fn serve(
     credentials: &Credentials,
     handler: Arc<dyn Handler>,
 ) -> anyhow::Result<Infallible> {
+    serve_beside(listener, credentials, handler, None).await
+}
+
+/// The same, but the connections of replicas, schedulers and administrators move to the `urgent` runtime.
+pub async fn serve_beside(
+    listener: TcpListener,
+    credentials: &Credentials,
+    handler: Arc<dyn Handler>,
+    urgent: Option<Handle>,
+) -> anyhow::Result<Infallible> {
     let tls = Reloading::new(credentials, |keys| {
         keys.server(&[Http2::PROTOCOL, Frames::PROTOCOL])
     })?;
@@ -82,6 +95,7 @@ pub async fn serve(
     let strangers = Room::with_share(STRANGERS_SHARE, MOST_STRANGERS);
     let port = Arc::new(Port {
         handler,
+        urgent,
         clients: Room::with_share(CLIENTS_SHARE, MOST_CLIENTS),
         quotas: Mutex::default(),
         unrevoked: Mutex::default(),
@@ -130,11 +144,33 @@ impl Port {
         drop(as_stranger);
         let evicted = OptionFuture::from(as_client.as_ref().map(Place::evicted));
         tokio::select! {
-            ended = talk(stream, caller.clone(), self.handler.clone(), quota) => ended,
+            ended = self.talk_in_place(stream, caller.clone(), quota) => ended,
             Some(()) = evicted => bail!("its place was needed"),
             () = caller.line.until_hung_up() => bail!("the memory that it held was needed"),
             () = self.until_revoked(caller.clone()) => bail!("its certificate was revoked"),
         }
+    }
+
+    async fn talk_in_place(
+        &self,
+        stream: TlsStream<Socket>,
+        caller: Arc<Caller>,
+        quota: Quota,
+    ) -> anyhow::Result<()> {
+        let is_urgent = matches!(
+            caller.identity.role,
+            Role::Replica | Role::Scheduler | Role::Admin
+        );
+        let runtime = self.urgent.as_ref().filter(|_| is_urgent);
+        runtime.map_or(Ok(()), |it| stream.get_ref().0.move_to(it))?;
+        let talk = talk(stream, caller, self.handler.clone(), quota);
+        let Some(runtime) = runtime else {
+            return talk.await;
+        };
+        // Dropping the set ends the task.
+        let mut task = tokio::task::JoinSet::new();
+        task.spawn_on(talk, runtime);
+        task.join_next().await.expect("it has one")?
     }
 
     /// One task looks at all, since to wake each connection would cost more than its calls do.

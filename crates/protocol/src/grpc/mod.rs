@@ -21,7 +21,7 @@ use bytes::{Buf, BufMut, Bytes};
 use tonic::Status;
 use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 
-pub use listen::{MOST_UNREAD_BYTES, serve};
+pub use listen::{MOST_UNREAD_BYTES, serve, serve_beside};
 pub use names::Resolver;
 
 use crate::{Admission, Caller, Error, Handler};

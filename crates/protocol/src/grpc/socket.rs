@@ -1,7 +1,7 @@
 //! A TCP connection that can be watched from outside, while TLS and HTTP/2 own it.
 
 use std::io::{self, IoSlice};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, ready};
@@ -10,6 +10,7 @@ use bytes::{Buf, BytesMut};
 use rustix::net::{Shutdown, shutdown};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 
 use crate::Flow;
 
@@ -39,6 +40,13 @@ pub struct Gauge(Weak<Mutex<TcpStream>>);
 impl Socket {
     pub fn gauge(&self) -> Gauge {
         Gauge(Arc::downgrade(&self.stream))
+    }
+
+    /// From now on that runtime's threads watch it.
+    pub fn move_to(&self, runtime: &Handle) -> io::Result<()> {
+        let (mut stream, _entered) = (self.stream(), runtime.enter());
+        *stream = TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
     }
 
     /// HTTP/2 sends its replies' frames in turn, but can't overtake what the kernel already holds. By

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use ledger::{AreaView, Claim};
 use protocol::{Client, Error, Flow, Role, Transport, Vetted};
 use tokio::sync::watch;
@@ -100,7 +100,7 @@ impl Jam {
                 }
                 times.push(self.phase(&tally, until(cycle)).await?);
             }
-            let idle = async { Ok(sleep(Duration::from_secs(5)).await) };
+            let idle = sleep(Duration::from_secs(5)).map(Ok);
             times.push(self.phase(&tally, idle).await?);
             anyhow::Ok(())
         };
@@ -112,16 +112,9 @@ impl Jam {
         if let Err(error) = ended {
             println!("{}: {error:#}", PHASES[times.len()].trim());
         }
-        let mut survey = scheduler.survey(SOLVE).await.0.into_iter();
-        let term = survey
-            .find_map(|it| it.1.ok())
-            .map_or(f64::NAN, |it| (it.term as u32).into());
         let times = times.into_iter().map(crate::burst::millis);
         let mut figures = Vec::from_iter(PHASES.into_iter().zip(times.chain([f64::INFINITY; 8])));
-        figures.extend([
-            ("Raft's term at the end", term),
-            site.servers.peak_memory()?,
-        ]);
+        figures.push(site.servers.peak_memory()?);
         site.servers.stop().await?;
         Ok(figures)
     }

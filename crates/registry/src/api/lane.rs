@@ -1,21 +1,23 @@
 //! Answers reads of the past aside from the gate's work: a few at a time, on threads of their own.
 //!
 //! A read holds a core only between two waits, which is about one page of history. So operators take
-//! turns page by page, and a read that waits for a disk or a store holds up no other.
+//! turns page by page. One that waits for long, as for a silent store, gives up its turn and its memory too.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::task::ArcWake;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use protocol::{Error, Held, Identity};
 use tokio::runtime::{Handle, RuntimeFlavor};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 
@@ -27,6 +29,11 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// equal part of a link, so one operator's hundred areas would otherwise leave the gate's work a hundredth.
 const LARGE_REPLY: (usize, Duration) = (64 << 10, Duration::from_secs(2));
 const LOOK_FOR_ROOM: Duration = Duration::from_millis(20);
+/// A read that nothing has woken for this long is parked. It keeps this much memory, and its thread.
+const STALL: Duration = Duration::from_millis(250);
+const PARKED_BYTES: usize = 1 << 20;
+/// Any further read that stalls is refused, as is a party's beyond as many as it may have at once.
+const MOST_PARKED: usize = 64;
 
 pub struct Lane {
     name: &'static str,
@@ -35,6 +42,7 @@ pub struct Lane {
     at_once: usize,
     core_count: usize,
     cores: Arc<Semaphore>,
+    parked: Arc<Semaphore>,
     parties: Mutex<HashMap<Identity, Arc<Party>>>,
     waiting: Gauge,
     running: Gauge,
@@ -44,6 +52,49 @@ struct Party {
     reads: Arc<Semaphore>,
     /// Its places in the queue for the cores. All have as many, which makes that queue fair.
     places: Semaphore,
+    parked: Semaphore,
+}
+
+/// What a read holds while it runs.
+struct Seat {
+    turn: OwnedSemaphorePermit,
+    share: Share,
+    estimate: usize,
+    party: Arc<Party>,
+    all_parked: Arc<Semaphore>,
+}
+
+struct Bell(Notify);
+
+impl ArcWake for Bell {
+    fn wake_by_ref(bell: &Arc<Self>) {
+        bell.0.notify_one();
+    }
+}
+
+impl Seat {
+    /// `None` if the read stalled, and there was no room to park it.
+    async fn run<T>(mut self, read: impl Future<Output = T>) -> Option<(T, Self)> {
+        let (mut read, bell) = (pin!(read), Arc::new(Bell(Notify::new())));
+        let waker = futures::task::waker(bell.clone());
+        loop {
+            if let Poll::Ready(done) = read.as_mut().poll(&mut Context::from_waker(&waker)) {
+                return Some((done, self));
+            }
+            if timeout(STALL, bell.0.notified()).await.is_ok() {
+                continue;
+            }
+            let _own = self.party.parked.try_acquire().ok()?;
+            let _any = self.all_parked.try_acquire().ok()?;
+            drop(self.turn);
+            self.share.resize(PARKED_BYTES.min(self.estimate));
+            bell.0.notified().await;
+            self.turn = self.party.reads.clone().acquire_owned().await.ok()?;
+            while !self.share.resize(self.estimate) {
+                sleep(LOOK_FOR_ROOM).await;
+            }
+        }
+    }
 }
 
 impl Lane {
@@ -54,6 +105,7 @@ impl Lane {
             at_once,
             core_count: cores,
             cores: Arc::new(Semaphore::new(cores)),
+            parked: Arc::new(Semaphore::new(MOST_PARKED)),
             parties: Mutex::default(),
             waiting: Gauge::default(),
             running: Gauge::default(),
@@ -77,7 +129,12 @@ impl Lane {
         let party = self.party(&account.party);
         let entry = async {
             let _waiting = Counted::on(&self.waiting);
-            let turn = party.reads.clone().acquire_owned().await;
+            let turn = party
+                .reads
+                .clone()
+                .acquire_owned()
+                .await
+                .expect("it is never closed");
             loop {
                 match self.budget.take(account, estimate) {
                     Some(share) => return (turn, share),
@@ -88,15 +145,29 @@ impl Lane {
         let (turn, share) = (timeout(PATIENCE, entry).await).map_err(|_| self.refusal())?;
         let running = Counted::on(&self.running);
         // These go with the read, which may outlast its caller by a page.
+        let seat = Seat {
+            turn,
+            share,
+            estimate,
+            party: party.clone(),
+            all_parked: self.parked.clone(),
+        };
         let read = async move {
             let _running = running;
-            Ok::<_, Error>((read.await?, share, turn))
+            seat.run(read).await
         };
-        let (reply, mut share, turn) = match Handle::current().runtime_flavor() {
-            RuntimeFlavor::MultiThread => self.aside(party, read).await??,
+        let done = match Handle::current().runtime_flavor() {
+            RuntimeFlavor::MultiThread => self.aside(party, read).await?,
             // A simulation has one thread.
-            _ => read.await?,
+            _ => read.await,
         };
+        let (
+            reply,
+            Seat {
+                mut share, turn, ..
+            },
+        ) = done.ok_or_else(|| self.refusal())?;
+        let reply = reply?;
         if !share.resize(reply.len()) {
             return Err(self.refusal());
         }
@@ -148,6 +219,7 @@ impl Lane {
         let new = || Party {
             reads: Arc::new(Semaphore::new(self.at_once)),
             places: Semaphore::new(self.core_count),
+            parked: Semaphore::new(self.at_once),
         };
         (all.entry(who.clone()).or_insert_with(|| new().into())).clone()
     }
@@ -226,7 +298,13 @@ mod tests {
     #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
     async fn an_operator_has_a_few_at_once_and_gets_back_those_that_it_abandons() {
         let lane = Arc::new(Lane::new("searches", 1000, 2, 1));
-        let stuck = [0, 1].map(|area| begin(&lane, account(0, area), pending()));
+        let endless = || {
+            poll_fn(|context| {
+                context.waker().wake_by_ref();
+                Poll::Pending
+            })
+        };
+        let stuck = [0, 1].map(|area| begin(&lane, account(0, area), endless()));
         until(&lane.running, 2).await;
         let ask = |who| begin(&lane, who, async { Ok(Bytes::new()) });
         let refusal = ask(account(0, 2)).await.unwrap().err().unwrap();
@@ -235,5 +313,19 @@ mod tests {
         stuck.iter().for_each(|it| it.abort());
         until(&lane.running, 0).await;
         assert!(ask(account(0, 2)).await.unwrap().is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_that_wait_for_a_silent_store_keep_no_other_out() {
+        let lane = Arc::new(Lane::new("searches", 1000, 1, 1));
+        let (answer, answered) = oneshot::channel();
+        let late = begin(&lane, account(0, 0), answered.map(Result::unwrap));
+        sleep(2 * STALL).await;
+        let ask = || begin(&lane, account(0, 1), async { Ok(Bytes::new()) });
+        assert!(ask().await.unwrap().is_ok());
+        let one_too_many = begin(&lane, account(0, 2), pending()).await.unwrap();
+        assert!(one_too_many.is_err() && ask().await.unwrap().is_ok());
+        _ = answer.send(Ok(Bytes::new()));
+        assert!(late.await.unwrap().is_ok());
     }
 }

@@ -268,10 +268,7 @@ impl Visit<'_> {
             })
         })
         .await?;
-        let switch = match came {
-            Some(came) => Command::SwitchThatCame(identity.name.clone(), switch, came),
-            None => Command::Switch(Some(identity.name.clone()), switch),
-        };
+        let switch = Command::ReportSwitch(identity.name.clone(), switch, came);
         self.propose(switch, None).await.map(|_| Done {})
     }
 

@@ -138,6 +138,7 @@ impl Machine {
                     proposal.0.command,
                     Command::Revoke(_)
                         | Command::RevokeAll(_)
+                        | Command::SweepV8(_)
                         | Command::Sweep(_)
                         | Command::Enrol(..)
                 );

@@ -146,7 +146,12 @@ impl Stores {
             if let Some(at) = unasked.next().map(|it| it % count) {
                 calls.push(self.all[at].get(&key, part.clone()).map(move |it| (at, it)));
             }
-            let (at, cause) = match timeout(PATIENCE, calls.next()).await {
+            // With none left to ask it sleeps, so that its caller can be seen to wait.
+            let next = match unasked.is_empty() {
+                true => Ok(calls.next().await),
+                false => timeout(PATIENCE, calls.next()).await,
+            };
+            let (at, cause) = match next {
                 Ok(Some((at, Ok(Some(bytes))))) => match open(bytes) {
                     Some(bytes) => {
                         self.preferred.store(at, Relaxed);

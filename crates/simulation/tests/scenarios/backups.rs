@@ -318,8 +318,8 @@ fn backups_go_on_after_one_of_a_leader_that_was_cut_off() {
 
         let mut files = backup.list("").unwrap().into_iter();
         let kept = files.find(|it| it.starts_with("overwritten-")).unwrap();
-        backup.rename(&kept, "backup-v8-1.log").unwrap();
-        backup.remove("backup-v8-2.log").unwrap();
+        backup.rename(&kept, "backup-v9-1.log").unwrap();
+        backup.remove("backup-v9-2.log").unwrap();
         assert_eq!(reach(&backup), reached);
     }
 }
@@ -391,7 +391,7 @@ fn a_backup_outlasts_a_rollback_of_every_disk_though_the_replicas_history_is_dam
 fn a_backup_outlasts_a_rollback_of_every_disk_though_old_pages_are_lost_for_good() {
     let mut world = world(66, 3);
     (0..18).for_each(|_| world.run_cycle().unwrap());
-    let image = Image::load_from(&backup_of(&mut world), "backup-v8-1.log").unwrap();
+    let image = Image::load_from(&backup_of(&mut world), "backup-v9-1.log").unwrap();
     let archive = image.replay().unwrap().state.archive;
     let (pages, _) = archive.top(ledger::Shelf::Events, |_| false).contents();
     (REPLICAS[..3].iter()).for_each(|name| remove(&mut world, name, pages[0]));
@@ -566,7 +566,7 @@ fn a_restore_and_later_backups_save_the_payloads_that_a_lost_page_named() {
     let first = latest_summary(&mut world);
     (0..24).for_each(|_| world.run_cycle().unwrap());
     let backup = backup_of(&mut world);
-    let image = Image::load_from(&backup, "backup-v8-1.log").unwrap();
+    let image = Image::load_from(&backup, "backup-v9-1.log").unwrap();
     let pages = Vec::from_iter(image.replay().unwrap().state.held().pages);
     spoil(&backup, pages[0]);
     restore(&mut world, &backup, &REPLICAS[..3]);
