@@ -18,7 +18,7 @@ use prometheus_client::registry::Registry;
 use protocol::{Error, Held, Identity};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::task::unconstrained;
+use tokio::task::{unconstrained, yield_now};
 use tokio::time::{sleep, timeout};
 
 use super::budget::{Account, Budget, Share};
@@ -81,6 +81,8 @@ impl Seat {
             if let Poll::Ready(done) = read.as_mut().poll(&mut Context::from_waker(&waker)) {
                 return Some((done, self));
             }
+            // It may have woken itself, to give up its core.
+            yield_now().await;
             if timeout(STALL, bell.0.notified()).await.is_ok() {
                 continue;
             }
