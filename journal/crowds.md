@@ -1,0 +1,44 @@
+# A fleet that is too large for its replicas
+
+## The problem
+
+With 10,000 areas and no fault, [the clients' own calls kept the registry down](bugs/retries-keep-registry-down.md). On one replica, [a schedule was never published](bugs/gate-starved-by-small-calls.md). Nobody had counted which calls those were.
+
+## The case
+
+`taskset -c 1,2 fan_in --areas 3000 --replicas 3 --runs 1 jam --replica-cores 0` puts three replicas on one core. The areas start together, and run three cycles, one with a killed leader. Their heartbeats and routine reads alone take about half of that core.
+
+Before the changes, from the first gate on, **60% of the calls were pings,** and 28% were heartbeats. About 2,100 of those came a second, where 1,500 are due, since a late one is sent to a second replica too. Repeats of real work were about 2%.
+So we had guessed wrongly that the retries' pauses mattered most. This case is slow, but it does end, unlike the one at full size.
+
+## The changes
+
+- **One budget of pings for each client.** A slow ping that no other replica beats shows that moving is useless. The gap between pings then doubles, up to 4 s, and halves with each prompt one. A crowded client sends no second heartbeat unless it has a rival.
+- **Two runtimes in a replica.** Tokio has no priorities, so Raft and the gate's calls waited behind every ready task of the fleet. The connections of replicas, schedulers and administrators now move to Raft's runtime after their handshakes.
+- **Heartbeats suffice.** With the first two, pings still took whatever was spare: between two bursts of heartbeats they were prompt, and so the gap closed again. From a gap of 1 s, a client whose heartbeats are served now sends none.
+
+| seconds | before | the first two | all three |
+| --- | --- | --- | --- |
+| All started, with summaries | 17 | 21 | 20 |
+| Closing and publishing, in each cycle | 36, 23, 11 | 20, 6.2, 3.5 | 6.3, 1.7, 3.0 |
+| Results and the next summaries | 48, 49, 28 | 22, 14, 30 | 22, 19, 19 |
+| Pings from the first gate on, thousands | 888 | 241 | 167 |
+| A replica's peak, MB | 461 | 375 | 375 |
+
+These are single runs of builds in the development profile, on a machine with a load of 60 to 110. The scheduler shares its process with the areas, so its times include their queue. The first two changes were not timed apart.
+A fourth run, of the middle column, shared its cores with a test, and took 16, 14 and 11 s to publish.
+
+| not built | why |
+| --- | --- |
+| A lower priority for the fleet's threads | They take the ledger's lock, so a starved one would hold up Raft |
+| The replica tells clients how often to ping | It can't see that its cores are shared, and the delay of a ping says the same |
+| A longer wait between handshakes | It would slow the return after every cut. It may be what a start of 10,000 areas needs |
+
+## What it costs
+
+A crowded client leaves a silent replica later: within 2.5 s and two gaps, or about 10 s at worst. A replica has twice the threads, and an area's write changes threads on its way to the log. That has not been timed.
+
+## What is still open
+
+The start is no quicker. It is mostly handshakes, which no budget covers. Heartbeats are a floor that no client may go below.
+Whether 10,000 areas now get through three cycles on five replicas is a question for many machines.
