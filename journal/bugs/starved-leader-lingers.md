@@ -1,9 +1,10 @@
 # starved-leader-lingers
 
-State: open. Rank 3.
+State: fixed. Rank 2.
 
-- **Found by:** a model tester, in 2 of 19 drills of `generate --drill grey`. One was `--areas 20 --buses 40-150 --seed 7706 --replicas 5 --cycles 6`, and the other had seed 8801.
-- **How it showed:** A starved leader handed over 3.8 s and 7 s after the fault, where the manual says about 2 s. Writes took a second meanwhile. One and three healthy areas fell back, and the second drill's gate was late. No numbered promise broke.
-- **Cause:** Not traced. Each drill's processes shared three cores of a busy host, so the followers may have been slow too.
-- **Fix:** None yet.
-- **Test:** None. Neither seed was run again.
+- **Found by:** a model tester, in 2 of 19 drills of `generate --drill grey`. Another traced it on `3027a093`.
+- **How it showed:** A leader that ran for 20 ms in each 200 kept the lead for over 25 s in six trials of six, and its `/health` passed. In the drills, healthy areas fell back.
+- **Cause:** Each scout's echo was sent straight after an empty one. That one waited for the starved process's turn, so the scout's fell in the same turn, and was prompt.
+- **Fix:** The scout's echo goes first. That alone gave 2.5, 8.1 and 2.5 s, probably since a pause of exactly a second kept in step with the turns. So the pause now varies too. Six trials then took 2.2 to 2.8 s.
+- **Cost:** About a tenth more scouts.
+- **Test:** `tests/bugs/serving/starved-leader-lingers.py`. The two drills, of seeds 7706 and 8801, were not run again.
