@@ -28,6 +28,10 @@ pub fn reserve_port() -> TcpSocket {
     socket
 }
 
+/// For an area's config. Its stored documents and points keep their dates, and grow older with each day.
+pub const AGELESS: &str =
+    "max_age = { forecast_s = 3000000000, meter_s = 3000000000, charge_s = 3000000000 }\n";
+
 pub struct Exchange {
     pub stored: Stored,
     pub admin: Client,
@@ -53,6 +57,9 @@ impl Exchange {
             for (n, port) in (1..).zip(&ports) {
                 let address = port.local_addr().unwrap();
                 text = text.replace(&format!("\"127.0.0.1:748{n}\""), &format!("\"{address}\""));
+            }
+            if identity.starts_with("area:") {
+                text.insert_str(0, AGELESS);
             }
             fs::write(&path, text).unwrap();
             let keys = path.with_file_name("keys");

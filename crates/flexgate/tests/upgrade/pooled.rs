@@ -5,7 +5,7 @@ use std::fs;
 use ledger::Verdict;
 use rstest::rstest;
 
-use crate::exchange::{Exchange, reserve_port};
+use crate::exchange::{AGELESS, Exchange, reserve_port};
 use crate::fed::metered_now;
 use crate::paired::assert_outage_stands;
 use crate::stored::Stored;
@@ -32,7 +32,8 @@ fn join(exchange: &mut Exchange) {
             let config = fs::read_to_string(folder.join("config.toml")).unwrap();
             let [old, new] =
                 [&config, &addresses].map(|it| it.lines().find(is_of_replicas).unwrap());
-            fs::write(folder.join("config.toml"), config.replace(old, new)).unwrap();
+            let config = AGELESS.to_owned() + &config.replace(old, new);
+            fs::write(folder.join("config.toml"), config).unwrap();
             fs::create_dir(folder.join("keys")).unwrap();
             for key in fs::read_dir(stored.path(area).join("keys")).unwrap() {
                 let key = key.unwrap();
