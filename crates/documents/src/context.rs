@@ -83,7 +83,7 @@ impl Rules {
     }
 
     /// Makes the documents of one request a lot.
-    pub(crate) fn bind(self, documents: &mut [Document]) {
+    pub fn bind(self, documents: &mut [Document]) {
         let mut members = Vec::from_iter(documents);
         members.retain(|it| !self.is_reading(&it.id.name.file));
         let lot = BTreeSet::from_iter(members.iter().map(|it| it.id.clone()));

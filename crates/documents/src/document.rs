@@ -38,6 +38,22 @@ impl Document {
         }
     }
 
+    /// Whether it came so long before the other that a running process would have judged it first.
+    pub fn is_ahead_of(&self, other: &Self) -> bool {
+        self.arrived + Duration::from_secs(1) < other.arrived
+    }
+
+    /// Refuses it unless each other member of its lot `counts`.
+    pub fn check_lot(&self, counts: impl Fn(&Id) -> bool) -> Result<(), String> {
+        let mut others = self.context.lot.iter().filter(|it| **it != self.id);
+        others.find(|it| !counts(it)).map_or(Ok(()), |it| {
+            Err(format!(
+                "{}: it was delivered together with {}, which is not accepted. Deliver them again",
+                self.id.name.file, it.name
+            ))
+        })
+    }
+
     pub fn to_file(&self) -> File {
         File::new(self.bytes.clone(), self.arrived)
     }

@@ -55,16 +55,6 @@ pub trait Reader {
     ) -> Result<(), String> {
         Ok(())
     }
-
-    /// Judges a set that would enter without the `refused` files, though a part of it may be meant for those.
-    fn admit_without(
-        &self,
-        _refused: &Files,
-        _value: &Self::Value,
-        _previous: &Self::Value,
-    ) -> Result<(), String> {
-        Ok(())
-    }
 }
 
 /// The inputs in force.
@@ -127,12 +117,32 @@ pub fn judge<R: Reader>(
     Ok(value)
 }
 
+/// What is known of the offered files beyond their bytes.
+pub trait Terms<T> {
+    /// The lowest are the first to be left out.
+    fn rank(&self, _name: &str) -> u8 {
+        0
+    }
+
+    /// Refuses a set that has only a part of a lot.
+    fn check_lots(&self, _files: &Files) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Refuses a set in which a list would mean other elements than it was meant to.
+    fn check_lists(&self, _files: &Files, _value: &T) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+impl<T> Terms<T> for () {}
+
 /// Accepts as many of the files as are valid together, so bad files don't block the rest. It tries
 /// leaving out none of those that changed, then each, then each two, and so on.
 pub fn accept<R: Reader>(
     reader: &R,
     offered: &Files,
-    is_fresh: impl Fn(&str) -> bool,
+    terms: &dyn Terms<R::Value>,
     old: &Snapshot<R::Value>,
 ) -> Snapshot<R::Value> {
     let none = Files::new();
@@ -143,42 +153,49 @@ pub fn accept<R: Reader>(
     let has_changed = |name: &&String| offered.get(*name) != before.get(*name);
     let mut changed = Vec::from_iter(names.into_iter().filter(has_changed));
     changed.retain(|name| can_wait(name));
-    // Those that were refused before are the first to be left out again.
-    changed.sort_by_key(|name| is_fresh(name));
+    changed.sort_by_key(|name| terms.rank(name));
     let left_out = |mask: u32| (0..changed.len()).filter(move |bit| mask >> bit & 1 == 1);
     let mut masks = Vec::from_iter(0..1_u32 << changed.len());
     masks.sort_by_key(|mask| mask.count_ones());
-    let mut causes = BTreeMap::<u32, String>::new();
+    // With whether it only splits a lot.
+    let mut causes = Vec::<(u32, bool, String)>::new();
     for mask in masks {
-        let (mut files, mut refused) = (offered.clone(), Files::new());
+        let mut files = offered.clone();
         for name in left_out(mask).map(|bit| changed[bit]) {
-            refused.extend(files.remove_entry(name));
+            files.remove(name);
             files.extend(before.get(name).map(|file| (name.clone(), file.clone())));
         }
+        let is_same = old.value.is_ok() && files == old.files;
+        if !is_same && let Err(cause) = terms.check_lots(&files) {
+            causes.push((mask, true, cause));
+            continue;
+        }
         let value = match &old.value {
-            Ok(value) if files == old.files => Ok(value.clone()),
+            Ok(value) if is_same => Ok(value.clone()),
             _ => judge(reader, &files, old).and_then(|value| {
-                if let Ok(previous) = &old.value {
-                    reader.admit_without(&refused, &value, previous)?;
-                }
+                terms.check_lists(&files, &value)?;
                 Ok(value.into())
             }),
         };
         match value {
-            Err(cause) => drop(causes.insert(mask, cause)),
+            Err(cause) => causes.push((mask, false, cause)),
             Ok(value) => {
-                let refusal =
-                    |bit: usize| (changed[bit].clone(), causes[&(mask ^ 1 << bit)].clone());
-                let refusals = left_out(mask).map(refusal);
+                // The nearest try that had the file. So all of a lot get the cause of the one at fault.
+                let refusal = |bit: usize| {
+                    let tries = causes.iter().filter(|it| it.0 & !(mask ^ 1 << bit) == 0);
+                    let nearest = tries.max_by_key(|it| (!it.1, it.0.count_ones()));
+                    let cause = &nearest.expect("the first try had them all").2;
+                    (changed[bit].clone(), cause.clone())
+                };
                 return Snapshot {
                     files,
                     value: Ok(value),
-                    refused: refusals.collect(),
+                    refused: left_out(mask).map(refusal).collect(),
                 };
             }
         }
     }
     // The last try left out all that it could, so its cause is what stands in the way.
-    let cause = causes.into_values().next_back().unwrap_or_default();
+    let cause = causes.pop().map(|it| it.2).unwrap_or_default();
     Snapshot::of(offered.clone(), Err(cause))
 }

@@ -30,7 +30,7 @@ pub use document::{Document, Id};
 pub use exchange::Inventory;
 pub use holdings::{Conflict, Holdings};
 pub use inlet::{Inlet, Role, Stray, Troubles, request};
-pub use judge::{File, Files, Reader, Snapshot, accept, judge, parse};
+pub use judge::{File, Files, Reader, Snapshot, Terms, accept, judge, parse};
 pub use kept::{Closed, Kept, read_plain, remove_plain};
 pub use layout::KEPT;
 pub use ledger::Revision;

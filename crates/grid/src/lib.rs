@@ -47,7 +47,7 @@ pub mod testing;
 mod text;
 
 pub use area::{
-    Area, AreaFiles, Conditions, DEVICE_COLUMNS, Doubt, ForecastError, Settings, Standing, Survey,
+    Area, AreaFiles, Conditions, DEVICE_COLUMNS, Doubt, ForecastError, Settings, Survey,
 };
 pub use batch::BusLoads;
 pub use circuit::StatedRegulator;
@@ -58,7 +58,10 @@ pub use day::{Day, Flexible, Period};
 pub use device::{Device, Kind, Profile};
 use edition::Meaning;
 pub use edition::{Basis, Edition, Validity};
-pub use elements::{Bindings, DeviceIds, Elements, Identity, Reference, Renumbering};
+pub use elements::{
+    Bindings, DeviceIds, Elements, Fitting, Identity, Layout, List, Mention, Origin, Reference,
+    Renumbering, Target,
+};
 pub use error::{Error, Problem, Problems, Result, some_of};
 pub use exchange::ExchangeLimits;
 pub use fill::least_fill;

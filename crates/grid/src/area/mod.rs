@@ -5,6 +5,7 @@ mod devices;
 mod doubts;
 mod elements;
 mod interface;
+mod lists;
 mod settings;
 mod shares;
 mod spare;
@@ -29,7 +30,6 @@ use crate::{
 pub use devices::COLUMNS as DEVICE_COLUMNS;
 pub(crate) use devices::{CONTROL_COLUMNS, RARE_COLUMNS as RARE_DEVICE_COLUMNS, SHARE_COLUMNS};
 pub use doubts::Doubt;
-pub use elements::Standing;
 pub use settings::{ForecastError, Settings};
 use shares::Uses;
 pub use survey::Survey;

@@ -5,12 +5,12 @@
 
 mod bindings;
 mod device_ids;
+mod fitting;
 mod losses;
 mod reference;
 mod renumbering;
 
-use std::cell::OnceCell;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::quoted;
 pub use bindings::Bindings;
 pub use device_ids::DeviceIds;
+pub use fitting::{Fitting, Layout, List, Mention, Origin, Target};
 pub(crate) use losses::{BusLimits, lost_limits};
 pub use reference::Reference;
 pub(crate) use renumbering::Buses;
@@ -224,38 +225,6 @@ impl Elements {
             "{noun} {} was {then}, and in the new file {now}: {cure}",
             reference.to_string().escape_debug()
         ))
-    }
-
-    /// Refuses unless a list that says one thing of all that it names, `then` and `now`, means what it meant in the
-    /// `earlier` file. Its entries may trade their elements, and those may follow their buses to new numbers.
-    pub(crate) fn check_set_kept(
-        &self,
-        (earlier, renumbering): (&Self, &Renumbering),
-        [then, now]: [BTreeSet<Reference>; 2],
-    ) -> Result<(), String> {
-        let meant = |reference| {
-            let own = earlier.identity(earlier.row(reference).ok()?);
-            Some((renumbering.apply(&own), own))
-        };
-        let listed = OnceCell::new();
-        let listed = || {
-            listed.get_or_init(|| {
-                BTreeSet::from_iter(then.iter().filter_map(|it| self.find(&meant(it)?.0?)))
-            })
-        };
-        for reference in then.intersection(&now) {
-            let Some((_, own)) = meant(reference) else {
-                continue;
-            };
-            let (row, kept) = (
-                self.row(reference)?,
-                renumbering.check_reference(reference, &own, self),
-            );
-            if kept.is_err() && !listed().contains(&(row - 1)) {
-                kept?;
-            }
-        }
-        Ok(())
     }
 
     /// Whether that is one of these, just as this file has it.

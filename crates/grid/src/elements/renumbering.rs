@@ -125,6 +125,10 @@ impl Buses {
         Self { all, places }
     }
 
+    pub fn has(&self, number: u64) -> bool {
+        self.places.contains_key(&number)
+    }
+
     fn names(&self) -> BTreeMap<u64, usize> {
         let named = self
             .all
@@ -510,28 +514,6 @@ impl Renumbering {
                 quoted(name)
             ),
         })
-    }
-
-    /// The same, unless a list has just gone there from the `former` number of that very bus, ahead of the network.
-    pub fn check_after(&self, number: u64, former: Option<u64>) -> Result<(), String> {
-        match former.and_then(|it| self.number(it)) == Some(number) {
-            true => Ok(()),
-            false => self.check(number),
-        }
-    }
-
-    /// Whether a reference by buses gives the new numbers of an element that a list `meant` just before.
-    pub(crate) fn is_ahead(
-        &self,
-        reference: &Reference,
-        meant: &Identity,
-        elements: &Elements,
-    ) -> bool {
-        let moved = self
-            .apply(meant)
-            .filter(|it| it.element.buses != meant.element.buses);
-        reference.to_string().to_lowercase().starts_with("bus:")
-            && moved.is_some_and(|it| elements.check(reference, &it).is_ok())
     }
 
     pub fn is_empty(&self) -> bool {

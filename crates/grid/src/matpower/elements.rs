@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Branch, BusKind, Case};
-use crate::elements::{BusLimits, Buses, Element, Label, lost_limits, site};
+use crate::elements::{BusLimits, Buses, Element, Label, Layout, lost_limits, site};
 use crate::{Elements, Renumbering, limits, some_of};
 
 /// A table of a case whose rows can be out of service.
@@ -102,22 +102,31 @@ impl Case {
 
     /// Where the buses of an `earlier` case went.
     pub fn renumbering(&self, earlier: &Self) -> Renumbering {
-        let [then, now] = [earlier, self].map(|case| {
-            let mut generators = vec![0.0; case.buses.len()];
-            case.generators
-                .iter()
-                .for_each(|it| generators[it.bus] += 1.0);
-            let buses = case.buses.iter().enumerate().map(|(at, it)| {
-                (
-                    it.id,
-                    case.bus_names.get(at),
-                    vec![it.base_kv, it.v_min, it.v_max, generators[at]],
-                    [it.load.re, it.base_kv],
-                )
-            });
-            Buses::new(buses, &case.elements(Part::Branches), 100.0 / case.base_mva)
+        Renumbering::between(&earlier.known_buses(), &self.known_buses())
+    }
+
+    /// A [`crate::Target`] gives its kind as `part as usize`.
+    pub fn layout(&self) -> Layout {
+        let mut parts = [Part::Branches, Part::Generators, Part::DcLines];
+        parts.sort();
+        Layout {
+            buses: self.known_buses(),
+            parts: parts.map(|it| self.elements(it)).into(),
+        }
+    }
+
+    fn known_buses(&self) -> Buses {
+        let mut generators = vec![0.0; self.buses.len()];
+        (self.generators.iter()).for_each(|it| generators[it.bus] += 1.0);
+        let buses = self.buses.iter().enumerate().map(|(at, it)| {
+            (
+                it.id,
+                self.bus_names.get(at),
+                vec![it.base_kv, it.v_min, it.v_max, generators[at]],
+                [it.load.re, it.base_kv],
+            )
         });
-        Renumbering::between(&then, &now)
+        Buses::new(buses, &self.elements(Part::Branches), 100.0 / self.base_mva)
     }
 
     fn emergency_ratings(&self) -> Elements {

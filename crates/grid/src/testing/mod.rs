@@ -2,6 +2,7 @@
 //! that shares no code with the real one.
 
 mod curved;
+pub mod feeds;
 mod mutate;
 mod newton;
 mod random;

@@ -1,7 +1,7 @@
 //! References that outlive their file, and limits that the next file loses.
 
 use flexgate_grid::matpower::{Case, Part};
-use flexgate_grid::{Area, Elements, Reference, Standing};
+use flexgate_grid::{Area, Elements, Fitting, List, Mention, Reference};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
@@ -15,11 +15,8 @@ fn row(elements: &Elements, reference: &str) -> Result<usize, String> {
 
 fn kept(then: &Net, now: &Net, reference: &str) -> Result<(), String> {
     let [then, now] = [then, now].map(|it| it.area().area());
-    let standing = Standing {
-        switched: [reference.into()].into(),
-        ..Standing::default()
-    };
-    now.check_references(&then, [&standing; 2])
+    let rows = [Mention::of_switching(reference.into(), true)];
+    fits((&then, &rows), (&now, &rows))
 }
 
 /// As the scheduler judges a new case.
@@ -30,16 +27,27 @@ fn kept_in_case([then, now]: [&Case; 2], part: Part, reference: &Reference) -> R
         .check_reference(reference, &meant, &now.elements(part))
 }
 
+/// As an area judges new files, with the rows of a live list.
+pub fn fits(then: (&Area, &[Mention]), now: (&Area, &[Mention])) -> Result<(), String> {
+    let layouts = [then.0.layout(), now.0.layout()];
+    let [in_force, rows] = [then, now]
+        .map(|(area, rows)| [area.listed_devices(), area.listed_controls(), rows.into()].concat());
+    Fitting::new("network", &layouts[0], &layouts[1]).fit(&List {
+        file: "devices.csv",
+        rows,
+        in_force,
+        ..List::default()
+    })?;
+    now.0.check_device_ids(then.0)
+}
+
 pub fn follows(now: &Area, then: &Area) -> Result<(), String> {
-    now.check_references(then, [&Standing::default(); 2])
+    fits((then, &[]), (now, &[]))
 }
 
 fn keeps_outage(now: &Area, then: &Area, id: &str) -> Result<(), String> {
-    let standing = Standing {
-        outages: [id.to_owned()].into(),
-        ..Standing::default()
-    };
-    now.check_references(then, [&standing; 2])
+    let rows = Mention::of_outages(&[id.to_owned()].into());
+    fits((then, &rows), (now, &rows))
 }
 
 fn with_switches(net: Net, switches: &[(u64, &str)]) -> Net {

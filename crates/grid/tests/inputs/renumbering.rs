@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use flexgate_grid::{Area, Standing};
+use flexgate_grid::{Area, Mention};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -78,12 +78,12 @@ impl Export {
     }
 }
 
-fn referring(net: &Net, kind: &str, text: &str) -> (Area, Standing) {
-    let (mut sample, mut standing) = (net.area(), Standing::default());
+fn referring(net: &Net, kind: &str, text: &str) -> (Area, Vec<Mention>) {
+    let (mut sample, mut standing) = (net.area(), Vec::new());
     match kind {
         "bus" => sample.devices += &format!("mill,{text},load,1\n"),
-        "row" | "site" => standing.switched = BTreeSet::from([text.into()]),
-        "outage" => standing.outages = BTreeSet::from([text.into()]),
+        "row" | "site" => standing.push(Mention::of_switching(text.into(), true)),
+        "outage" => standing = Mention::of_outages(&BTreeSet::from([text.into()])),
         "regulator" => {
             sample.settings +=
                 &format!("regulators = [{{ branch = '{text}', voltage_pu = [1, 1.03] }}]")
@@ -163,7 +163,7 @@ fn no_export_moves_a_reference_of_any_kind_unnoticed() {
             let before = referring(&nets[0], kind, &old);
             let verdict = |text| {
                 let after = referring(&nets[1], kind, text);
-                after.0.check_references(&before.0, [&before.1, &after.1])
+                crate::references::fits((&before.0, &before.1), (&after.0, &after.1))
             };
             if old != new {
                 assert!(

@@ -12,7 +12,7 @@ use super::desk::{Desk, Shared, State, system_time};
 use super::upkeep::Late;
 use super::{HISTORY_PATIENCE, offers::Offers};
 use crate::Inputs;
-use crate::inputs::{FILES, PROFILES};
+use crate::inputs::{CASE, FILES, PROFILES};
 
 /// How long a sender waits to hear that the registry has its file.
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(5);
@@ -83,11 +83,7 @@ impl Role for Answers {
                     _ => return Err(self.0.state().conflict(id)),
                 }
             }
-            let desk = self.0.clone();
-            let tried = spawn_blocking(move || desk.try_out(new)).await;
-            tried
-                .unwrap_or_else(|it| Err(it.to_string()))
-                .map_err(Answer::Invalid)
+            self.0.try_out(new).await.map_err(Answer::Invalid)
         })
     }
 
@@ -109,23 +105,29 @@ impl Role for Answers {
 }
 
 impl Desk {
-    /// Judges new documents in their place among those that wait. It blocks.
-    fn try_out(&self, new: Vec<Document>) -> Result<(), String> {
-        let base = self.base();
-        let reader = self.state().reader.clone();
-        let waiting = self.offers(&base.version);
-        let offers = Offers::from_iter(waiting.documents().chain(&new).cloned());
-        let mut refused = offers.refusals(&reader, &base.set);
-        for document in &new {
-            if let Some(mut cause) = refused.remove(&document.id) {
-                self.strand(document);
-                if document.id.name.file == crate::inputs::CASE {
-                    cause.extend(self.state().ahead.alarms().map(|it| format!(". {}", it.1)));
+    /// Judges new documents in their place among those that wait.
+    async fn try_out(self: &Arc<Self>, new: Vec<Document>) -> Result<(), String> {
+        let desk = self.clone();
+        let base = spawn_blocking(move || desk.base()).await;
+        let base = base.map_err(|it| it.to_string())?;
+        let all = Vec::from_iter(self.offers(&base.version).documents().chain(&new).cloned());
+        let (grounds, _) = self.grounds(&all, &base).await;
+        let (desk, reader) = (self.clone(), self.state().reader.clone());
+        let judge = move || {
+            let offers = Offers::from_iter(all).on(grounds.clone());
+            let mut refused = offers.refusals(&reader, &base.set);
+            for document in &new {
+                if let Some(mut cause) = refused.remove(&document.id) {
+                    desk.strand(document, &grounds, &base);
+                    if document.id.name.file == CASE {
+                        cause.extend(desk.state().stranded().map(|it| format!(". {}", it.1)));
+                    }
+                    return Err(cause);
                 }
-                return Err(cause);
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        (spawn_blocking(judge).await).unwrap_or_else(|it| Err(it.to_string()))
     }
 
     /// The registry's inputs, or until it has answered, those that it had before the start.

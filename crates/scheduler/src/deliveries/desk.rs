@@ -13,10 +13,10 @@ use protocol::Client;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-use super::ahead::Ahead;
 use super::direct::is_direct;
 use super::first::First;
 use super::forecasts::Forecasts;
+use super::grounds::{Changes, Grounds, note_changes};
 use super::lost::Lost;
 use super::offers::Offers;
 use crate::Inputs;
@@ -70,7 +70,11 @@ pub struct State {
     pub misfits: BTreeSet<Id>,
     /// Lists that wait until the registry's history is in reach.
     pub unchecked: Vec<Id>,
-    pub ahead: Ahead,
+    /// Documents that were sent, and that a full or hung disk has yet to take. The registry needn't wait for that.
+    pub unsaved: Vec<Document>,
+    pub changes: Changes,
+    /// Lists in force that have the numbers of a refused case. Each has its version and the case's, which end that.
+    stranded: BTreeMap<String, [u64; 2]>,
 }
 
 impl Desk {
@@ -90,7 +94,9 @@ impl Desk {
             causes: BTreeMap::new(),
             misfits: BTreeSet::new(),
             unchecked: Vec::new(),
-            ahead: Ahead::default(),
+            unsaved: Vec::new(),
+            changes: Changes::new(),
+            stranded: BTreeMap::new(),
         };
         Self {
             kept,
@@ -170,11 +176,16 @@ impl Desk {
     }
 
     /// Notes which lists in force have the numbers of a case that is refused. It blocks.
-    pub fn strand(&self, refused: &Document) {
-        if refused.id.name.file == CASE {
-            let ahead = self.state().ahead.clone();
-            let stranded = ahead.meant_for(&refused.bytes, &self.shared());
-            self.state().ahead.stranded.extend(stranded);
+    pub fn strand(&self, refused: &Document, grounds: &Grounds, base: &Shared) {
+        let (Ok(inputs), CASE) = (&base.set.value, &*refused.id.name.file) else {
+            return;
+        };
+        let below = grounds.just_below(timestamp(refused.arrived));
+        let below = below.map(|(name, it)| (name.clone(), it.clone())).collect();
+        let start = self.state().reader.start;
+        for list in inputs.lists_ahead_of(&refused.bytes, &below, start) {
+            let versions = versions(&base.version, &list);
+            self.state().stranded.insert(list, versions);
         }
     }
 }
@@ -182,12 +193,14 @@ impl Desk {
 impl State {
     fn learn(&mut self, shared: Arc<Shared>, holdings: &Holdings) {
         for (name, file) in &shared.version.files {
-            let own = id_of(name, file).filter(|it| holdings.knows(it));
+            let unsaved = self.unsaved.iter().filter(|it| it.id.name.file == *name);
+            let is_own = |id: &Id| holdings.knows(id) || unsaved.clone().any(|it| it.id == *id);
+            let own = id_of(name, file).filter(is_own);
             let highest = self.highest.entry(name.clone()).or_default();
             let has_risen = file.revision > *highest;
             *highest = file.revision.max(*highest);
             if own.is_none() && has_risen {
-                let ids = holdings.of(name).map(|it| it.id.clone());
+                let ids = holdings.of(name).chain(unsaved).map(|it| it.id.clone());
                 let ids = ids.filter(|it| Numbering::gave(it.name.revision));
                 let ids = Vec::from_iter(ids.filter(|it| !self.is_saved(it, holdings)));
                 self.overtaken.extend(ids);
@@ -196,8 +209,20 @@ impl State {
                 .extend(own.filter(|it| !holdings.is_accepted(it)));
         }
         let old = std::mem::replace(&mut self.shared, shared.clone());
-        self.ahead.follow(&old, &shared);
+        note_changes(&mut self.changes, &old, &shared);
+        (self.stranded).retain(|list, it| *it == versions(&shared.version, list));
         self.has_read = true;
+    }
+
+    /// By list. It was acknowledged, and may be a real move, so it stays in force.
+    pub fn stranded(&self) -> impl Iterator<Item = (String, String)> {
+        self.stranded.keys().map(|name| {
+            let cause = format!(
+                "{name} is in force, but seems to have the numbers of a {CASE} that was refused. \
+                 Deliver that case mended, or the list that fits the one in force"
+            );
+            (name.clone(), cause)
+        })
     }
 
     /// Whether the registry has had it.
@@ -225,8 +250,16 @@ impl State {
             !self.is_late(id, version)
                 && (!self.is_saved(id, holdings) || standing.is_none_or(is_missed))
         };
-        holdings.documents().filter(is_due).cloned().collect()
+        let unsaved = self.unsaved.iter().filter(|it| !holdings.knows(&it.id));
+        (holdings.documents().chain(unsaved))
+            .filter(is_due)
+            .cloned()
+            .collect()
     }
+}
+
+fn versions(version: &ledger::Inputs, list: &str) -> [u64; 2] {
+    [list, CASE].map(|it| version.files.get(it).map_or(0, |it| it.version))
 }
 
 /// Whether a restore may have upset the order of a file and another revision. They then differ only

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Deliveries, HISTORY_PATIENCE, MOST_LOOKED_BACK, Shared};
 use crate::gate::RETRY_PAUSE;
-use crate::inputs::FILES;
+use crate::inputs::{CASE, FILES};
 
 pub type Changes = BTreeMap<String, FileChange>;
 
@@ -82,13 +82,21 @@ impl Deliveries {
             .fetch(versions.pop().expect("it has the newest"), newest.clone())
             .await?;
         let (mut good, mut dates) = (base.set.clone(), base.version.files.clone());
+        let mut before = base.version.clone();
         for version in versions.into_iter().rev() {
             let (next, reader) = (
                 self.desk.fetch(version.clone(), newest.clone()).await?,
                 reader.clone(),
             );
-            good =
-                spawn_blocking(move || accept(&reader, &next.set.files, |_| true, &good)).await?;
+            let case = (version.files.get(CASE)).filter(|it| it.version == version.version);
+            let dated = case.map(|it| it.dated);
+            let grounds = self.desk.grounds_at(&before, dated).await;
+            let judge = move || {
+                let offer = grounds.offer(&good, reader.start, dated.unwrap_or_default());
+                accept(&reader, &next.set.files, &offer, &good)
+            };
+            good = spawn_blocking(judge).await?;
+            before = version.clone();
             dates.extend(
                 version
                     .files

@@ -40,8 +40,7 @@ struct Receipt {
     _modified: SystemTime,
     _came_at: SystemTime,
     origin: Origin,
-    /// What the folder had before.
-    earlier: Vec<Digest>,
+    _earlier: Vec<Digest>,
     _unseen: Vec<Range<SystemTime>>,
     /// The date of the last delivery that is known to have come before it.
     after: Option<Timestamp>,
@@ -97,19 +96,13 @@ impl First {
         if standing.digest == Some(id.digest) {
             return false;
         }
-        match self.receipts.get(&id.name.file) {
-            // It was seen to come after the one that stands, and was still waiting for the registry.
-            Some(it) if it.digest == Some(id.digest) => {
-                matches!(it.origin, Origin::Watched | Origin::Unclocked)
-                    && it.after == Some(standing.dated)
-            }
-            Some(it) if it.earlier.contains(&id.digest) => false,
-            // It came during the stop, and replaced the very file that stands.
-            _ => {
-                let last = self.in_force.get(&id.name.file);
-                last.is_some_and(|it| standing.digest == Some(Digest::of(&it.bytes)))
-            }
-        }
+        // Only a receipt shows that it came after the one that stands, and was waiting for the registry. Equal
+        // bytes don't show that nothing was delivered meanwhile, since a list returns to its earlier ones.
+        self.receipts.get(&id.name.file).is_some_and(|it| {
+            it.digest == Some(id.digest)
+                && matches!(it.origin, Origin::Watched | Origin::Unclocked)
+                && it.after == Some(standing.dated)
+        })
     }
 
     /// Call when no more of them can be delivered.

@@ -128,7 +128,20 @@ impl Desk {
         if !self.lacks(file, &there, revision, &rows) || self.state().overtaken.contains(id) {
             return Ok(Place::Idle);
         }
-        let (offer, set) = (Offers::from_iter([document.clone()]), shared.set.clone());
+        let holdings = self.kept.holdings();
+        let is_refused = |it: &Id| {
+            let state = self.state();
+            !state.is_saved(it, &holdings)
+                && (state.misfits.contains(it) || holdings.is_retired(it))
+        };
+        if let Err(cause) = document.check_lot(|it| !is_refused(it)) {
+            return Ok(Place::Misfit(cause));
+        }
+        let alone = Document {
+            context: Default::default(),
+            ..document.clone()
+        };
+        let (offer, set) = (Offers::from_iter([alone]), shared.set.clone());
         let mut refused = spawn_blocking(move || offer.refusals(&reader, &set)).await?;
         Ok(refused.remove(id).map_or(Place::Due, Place::Misfit))
     }

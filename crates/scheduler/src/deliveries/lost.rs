@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use super::desk::{Desk, is_unordered};
 use super::direct::Changes;
 use super::{Deliveries, Shared, undated};
-use crate::inputs::FILES;
+use crate::inputs::{CASE, FILES};
 
 const FOLDER: &str = "in-registry";
 const FORMAT: Format = Format {
@@ -217,8 +217,13 @@ impl Desk {
                 };
             }
             let (reader, newest) = (self.state().reader.clone(), newest.clone());
-            let set =
-                spawn_blocking(move || accept(&reader, &files, |_| true, &newest.set)).await?;
+            let dated = lost.get(CASE).map(|it| it.dated);
+            let grounds = self.grounds_at(&newest.version, dated).await;
+            let judge = move || {
+                let offer = grounds.offer(&newest.set, reader.start, dated.unwrap_or_default());
+                accept(&reader, &files, &offer, &newest.set)
+            };
+            let set = spawn_blocking(judge).await?;
             for name in lost.keys() {
                 if let Some(cause) = set.refused.get(name).or(set.value.as_ref().err()) {
                     let cause = format!(

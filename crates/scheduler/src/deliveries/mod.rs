@@ -3,12 +3,12 @@
 //! A schedule is made only from a version that the registry holds, so both schedulers have the same.
 //! The highest revision stands there, so neither needs to know what the other was given.
 
-mod ahead;
 mod answers;
 mod desk;
 mod direct;
 mod first;
 mod forecasts;
+mod grounds;
 #[cfg(test)]
 mod histories;
 mod lineup;
@@ -69,7 +69,7 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
-    /// At the first start, it fails if neither the folder nor the registry has usable inputs.
+    /// At the first start, it fails if the folder has inputs that are unusable, and the registry has none.
     pub async fn open(
         folder: &Path,
         state: &Path,
@@ -112,7 +112,8 @@ impl Deliveries {
             _ if !round.taken.is_empty() || self.shared().inputs().is_ok() => Ok(()),
             (Some(error), _) => Err(error),
             (_, Some((_, cause))) => Err(anyhow!(cause)),
-            (None, None) => Err(anyhow!("{}: it is missing", CASE)),
+            // The other scheduler may be about to deliver them.
+            (None, None) => Ok(()),
         }
     }
 
@@ -169,7 +170,16 @@ impl Deliveries {
                 self.desk.changed.send_replace(());
             }
         };
+        let hear_unsaved = async {
+            let mut troubles = self.inlet.troubles();
+            loop {
+                _ = troubles.changed().await;
+                self.desk.state().unsaved = troubles.borrow().unsaved.clone();
+                self.desk.changed.send_replace(());
+            }
+        };
         tokio::select! {
+            never = hear_unsaved => never,
             never = carry => never,
             never = hear_documents => never,
             never = self.inlet.run() => never,
@@ -201,7 +211,13 @@ impl Deliveries {
         let (shared, reader) = (self.shared(), self.desk.state().reader.clone());
         match &shared.set.value {
             Ok(inputs) => reader.doubts(inputs),
-            Err(_) if shared.version.version == 0 => Vec::new(),
+            Err(_) if shared.version.version == 0 => {
+                let has_read = self.desk.state().has_read;
+                let lacks_any =
+                    has_read && self.desk.offers(&shared.version).documents().count() == 0;
+                let cause = format!("{CASE}: it is missing, here and in the registry");
+                Vec::from_iter(lacks_any.then(|| Alarm::fault("unusable inputs", cause)))
+            }
             Err(cause) => vec![Alarm::fault("unusable inputs", cause.clone())],
         }
     }
@@ -213,7 +229,7 @@ impl Deliveries {
         let mut causes = BTreeMap::from_iter(troubles.alarms);
         causes.extend(self.direct.refusals(version));
         causes.extend(self.desk.lost.refusals());
-        causes.extend(state.ahead.alarms());
+        causes.extend(state.stranded());
         for (id, found_at) in state
             .passed
             .iter()

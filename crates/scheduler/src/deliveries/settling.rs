@@ -14,9 +14,8 @@ use tokio::time::{Instant, timeout};
 
 use super::desk::{system_time, timestamp};
 use super::offers::{Offers, Round};
-use super::{DISK_PATIENCE, Deliveries, HISTORY_PATIENCE, Shared};
-use crate::Inputs;
-use crate::inputs::{CASE, FILES, InputReader, LISTS};
+use super::{DISK_PATIENCE, Deliveries, Shared};
+use crate::inputs::{FILES, InputReader};
 
 /// A file that is dated this far ahead had a wrong clock, which must not pass to the next.
 const FAR_AHEAD: SignedDuration = SignedDuration::from_mins(1);
@@ -34,7 +33,7 @@ impl Deliveries {
     /// meanwhile to the next turn, since a busy feed always has another.
     pub(super) async fn settle(&self, until: Instant) -> anyhow::Result<Arc<Shared>> {
         let (mut tried, desk) = (self.turn.lock().await, &self.desk);
-        let holdings = desk.kept.holdings();
+        let (holdings, unsaved) = (desk.kept.holdings(), desk.state().unsaved.clone());
         let has_read_plain = self.read_first().await.unwrap_or(false);
         loop {
             let shared = desk.refresh().await?;
@@ -43,7 +42,9 @@ impl Deliveries {
                 changes = desk.returning(&shared).await?;
             }
             let (is_sound, mut ids) = (changes.is_empty(), Vec::new());
-            if is_sound && let Some(round) = self.due(&holdings, &shared, &mut tried).await? {
+            if is_sound
+                && let Some(round) = self.due((&holdings, &unsaved), &shared, &mut tried).await?
+            {
                 let taken = round.taken;
                 ids.extend(taken.iter().map(|it| it.id.clone()).chain(round.replaced));
                 changes = BTreeMap::from_iter(taken.iter().map(|it| self.change(it, &shared)));
@@ -96,13 +97,16 @@ impl Deliveries {
     /// The next delivery. If there is none, it notes why the rest are refused.
     async fn due(
         &self,
-        holdings: &Holdings,
+        (holdings, unsaved): (&Holdings, &[Document]),
         shared: &Arc<Shared>,
         last: &mut Option<Tried>,
     ) -> anyhow::Result<Option<Round>> {
         let offers = self.desk.offers(&shared.version);
-        let was_here = |it: &&Document| !is_numbered(&it.id) || holdings.knows(&it.id);
-        let mut offers = Offers::from_iter(offers.documents().filter(was_here).cloned());
+        let was_here = |it: &&Document| {
+            let is_unsaved = || unsaved.iter().any(|own| own.id == it.id);
+            !is_numbered(&it.id) || holdings.knows(&it.id) || is_unsaved()
+        };
+        let offers = Offers::from_iter(offers.documents().filter(was_here).cloned());
         let reader = self.desk.state().reader.clone();
         let tried = Tried {
             version: shared.version.clone(),
@@ -113,74 +117,28 @@ impl Deliveries {
             *last = Some(tried);
             return Ok(None);
         }
-        let mut unchecked = Vec::new();
-        loop {
-            let (own, reader, base) = (offers.clone(), reader.clone(), shared.clone());
-            let round = spawn_blocking(move || own.next_round(&reader, &base.set)).await?;
-            self.desk.state().causes.extend(round.refused.clone());
-            let Some((id, cause)) = self.find_outdated_list(&round).await else {
-                if !round.taken.is_empty() {
-                    return Ok(Some(round));
-                }
-                break;
-            };
-            offers = Offers::from_iter(offers.documents().filter(|it| it.id != id).cloned());
-            match cause {
-                Some(cause) => drop(self.desk.state().causes.insert(id, cause)),
-                None => unchecked.push(id),
+        let mut all = Vec::from_iter(offers.documents().cloned());
+        let (grounds, unchecked) = self.desk.grounds(&all, shared).await;
+        all.retain(|it| !unchecked.contains(&it.id));
+        let (desk, base) = (self.desk.clone(), shared.clone());
+        let judge = move || {
+            let offers = Offers::from_iter(all.clone()).on(grounds.clone());
+            let round = offers.next_round(&reader, &base.set);
+            if round.taken.is_empty() {
+                all.iter().for_each(|it| desk.strand(it, &grounds, &base));
             }
+            round
+        };
+        let round = spawn_blocking(judge).await?;
+        self.desk.state().causes.extend(round.refused.clone());
+        if !round.taken.is_empty() {
+            return Ok(Some(round));
         }
-        let desk = self.desk.clone();
-        spawn_blocking(move || offers.documents().for_each(|it| desk.strand(it))).await?;
         let misfits = tried.offers.iter().filter(|it| !unchecked.contains(it));
         self.desk.state().misfits = misfits.cloned().collect();
         self.desk.state().unchecked = unchecked;
         *last = Some(tried).filter(|_| self.desk.state().unchecked.is_empty());
         Ok(None)
-    }
-
-    /// A list that came out of touch was written for the case of its own time. Gives one that means
-    /// other elements now, with the cause, or with none if the registry's history is out of reach.
-    async fn find_outdated_list(&self, round: &Round) -> Option<(Id, Option<String>)> {
-        let is_case = |it: &Document| it.id.name.file == CASE;
-        let inputs = round.set.value.as_ref().ok();
-        let inputs = inputs.filter(|_| !round.taken.iter().any(is_case))?;
-        for Document { id, arrived, .. } in &round.taken {
-            if !LISTS.iter().any(|it| it.0 == id.name.file) {
-                continue;
-            }
-            let search = timeout(
-                HISTORY_PATIENCE,
-                self.with_earlier_case(timestamp(*arrived)),
-            );
-            let Ok(Ok(then)) = search.await else {
-                return Some((id.clone(), None));
-            };
-            let check = |it: Arc<Inputs>| {
-                inputs
-                    .check_meant_for(&it, &id.name.file, &round.set.files)
-                    .err()
-            };
-            if let Some(cause) = then.and_then(check) {
-                return Some((id.clone(), Some(cause)));
-            }
-        }
-        None
-    }
-
-    /// The inputs that had the case of that time, if it has been replaced.
-    async fn with_earlier_case(&self, dated: Timestamp) -> anyhow::Result<Option<Arc<Inputs>>> {
-        let shared = self.shared();
-        let mut version = shared.version.clone();
-        while let Some(case) =
-            (version.files.get(CASE)).filter(|it| it.dated > dated && it.version > 1)
-        {
-            version = self.desk.client.inputs_at(case.version - 1).await?;
-        }
-        if version == shared.version {
-            return Ok(None);
-        }
-        Ok(self.desk.fetch(version, shared).await?.inputs().ok())
     }
 
     /// Its date follows that of the file which it replaces, so that a restore shows in both.

@@ -229,7 +229,8 @@ impl State {
     }
 
     fn forget(&mut self, holdings: &Holdings) {
-        let is_held = |id: &Id| holdings.get(id).is_some();
+        let unsaved = &self.unsaved;
+        let is_held = |id: &Id| holdings.get(id).is_some() || unsaved.iter().any(|it| it.id == *id);
         self.saved
             .retain(|it| !holdings.is_accepted(it) && !holdings.is_retired(it));
         self.overtaken

@@ -2,14 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 
-use grid::Forecast;
 use grid::matpower::{Case, Part};
 use grid::table::Row;
-use jiff::Timestamp;
+use grid::{Forecast, Mention};
 use optimiser::Contingency;
 
 use super::CONTINGENCIES;
-use super::rows::{self, Catalogue, Mention, Named};
+use super::rows::{self, Catalogue, Named};
 
 pub const COLUMNS: [&str; 3] = ["contingency", "element", "row"];
 
@@ -66,13 +65,8 @@ impl Contingencies {
         Ok(it)
     }
 
-    pub fn mentions(&self) -> impl Iterator<Item = Mention<'_>> {
-        self.named.iter().map(|(place, named)| Mention {
-            named,
-            about: self.all[*place].name.clone(),
-            says: String::new(),
-            until: Timestamp::MAX,
-        })
+    pub fn mentions(&self) -> impl Iterator<Item = Mention> {
+        (self.named.iter()).map(|(place, named)| named.mention(&self.all[*place].name, ""))
     }
 
     /// One that is already listed on its own keeps its name.

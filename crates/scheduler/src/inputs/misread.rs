@@ -55,6 +55,12 @@ impl Misread {
         found
     }
 
+    /// Takes over what was found in a list that hasn't changed.
+    pub fn keep(&mut self, name: &'static str, earlier: &Self) {
+        (self.spare).extend(earlier.spare.get(name).map(|it| (name, it.clone())));
+        (self.others).extend(earlier.others.get(name).map(|it| (name, it.clone())));
+    }
+
     pub fn admit(&self, name: &str, in_force: Option<&Self>) -> Result<(), String> {
         if let Some(spare) = self.spare.get(name) {
             let in_force = in_force.and_then(|it| it.spare.get(name));

@@ -3,6 +3,7 @@
 mod contingencies;
 mod day;
 mod dropped;
+mod fitting;
 mod folder;
 mod lower;
 mod market;
@@ -14,7 +15,6 @@ mod profiles;
 mod reader;
 mod rows;
 mod shares;
-mod sites;
 #[cfg(test)]
 pub(crate) mod tests;
 mod units;
@@ -34,11 +34,12 @@ use optimiser::{Bus, Transmission};
 
 use crate::deliveries::undated;
 use contingencies::Contingencies;
+pub(crate) use fitting::{Past, layout_of};
 pub(crate) use lower::{Found, Lower};
 pub(crate) use origins::Origin;
 use outages::Outage;
 pub(crate) use reader::{InputReader, MOST_NEW_BYTES};
-use rows::{Catalogue, Mention};
+use rows::Catalogue;
 use units::{Reading, Unit};
 
 pub(crate) const CASE: &str = "transmission.m";
@@ -63,13 +64,8 @@ pub const FILES: [&str; 9] = [
     CONTINGENCIES,
     ORDERS,
 ];
-/// The lists that name the case's rows, and what a row of each is.
-pub(crate) const LISTS: [(&str, &str); 4] = [
-    (OUTAGES, "an outage"),
-    (UNITS, "a unit"),
-    (METER, "a reading"),
-    (CONTINGENCIES, "a contingency"),
-];
+/// The lists that name the case's buses and elements.
+pub(crate) const LISTS: [&str; 6] = [INTERFACES, LOADS, OUTAGES, UNITS, METER, CONTINGENCIES];
 
 #[derive(Clone)]
 pub struct Inputs {
@@ -80,8 +76,6 @@ pub struct Inputs {
     outages: Vec<Outage>,
     /// Each bus's own profile, by its row.
     loads: Vec<Option<String>>,
-    /// See [`Self::sites_left`].
-    former_sites: sites::Sites,
     units: Vec<Unit>,
     meter: Vec<Reading>,
     /// By list, why a new one like it is refused.
@@ -89,7 +83,7 @@ pub struct Inputs {
     /// Why no unit has its plan. Only a file that 0.5.0 took, which read no plans, can be in force so.
     unread_plans: Option<String>,
     contingencies: Contingencies,
-    orders: orders::Orders,
+    orders: Arc<orders::Orders>,
 }
 
 impl Inputs {
@@ -113,7 +107,7 @@ impl Inputs {
         let read = |folder: &Path| Self::read(folder).with_context(|| folder.display().to_string());
         let (first, edited) = (read(first)?, read(edited)?);
         edited
-            .check_rows_kept(&first, start)
+            .check_lists(&first, start, |_| Past::default())
             .map_err(anyhow::Error::msg)?;
         Ok((first, edited))
     }
@@ -136,68 +130,6 @@ impl Inputs {
         let [own, others] = [self, other].map(|it| it.catalogue.of(Part::Generators));
         own.check(&(row + 1).into(), &others.identity(other_row + 1))
             .is_ok()
-    }
-
-    /// Refuses unless the list of this name means the same elements in the case of `then`.
-    pub(crate) fn check_meant_for(
-        &self,
-        then: &Self,
-        name: &str,
-        files: &Files,
-    ) -> Result<(), String> {
-        let only = |it: &str| {
-            files
-                .get(name)
-                .filter(|_| it == name)
-                .map(|file| &file.bytes[..])
-        };
-        let Ok(meant) = Self::on(
-            then.grid.clone(),
-            then.catalogue.clone(),
-            self.forecast.clone(),
-            only,
-        ) else {
-            return Ok(());
-        };
-        let renumbering = self.grid.case().renumbering(then.grid.case());
-        self.check_buses_kept(&meant, &renumbering)
-            .and_then(|()| {
-                rows::check_kept(
-                    meant.mentions(name),
-                    self.mentions(name),
-                    &renumbering,
-                    Timestamp::MIN,
-                )
-            })
-            .map_err(|cause| format!("{name}: it came before the {CASE} in force: {cause}"))
-    }
-
-    fn check_rows_kept(&self, before: &Self, start: Timestamp) -> Result<(), String> {
-        let renumbering = self.grid.case().renumbering(before.grid.case());
-        (self.check_buses_kept(before, &renumbering))
-            .map_err(|cause| format!("{CASE}: {cause}"))?;
-        LISTS.into_iter().try_for_each(|(name, noun)| {
-            rows::check_kept(
-                before.mentions(name),
-                self.mentions(name),
-                &renumbering,
-                start,
-            )
-            .map_err(|cause| {
-                format!("{CASE}: it would move {noun}: {cause}, with another row or name in {name}")
-            })
-        })
-    }
-
-    /// Takes the name of one of the [`LISTS`].
-    fn mentions(&self, name: &str) -> (Vec<Mention<'_>>, &Catalogue) {
-        let mentions = match name {
-            OUTAGES => self.outages.iter().map(Outage::mention).collect(),
-            UNITS => self.units.iter().map(Unit::mention).collect(),
-            METER => self.meter.iter().map(Reading::mention).collect(),
-            _ => self.contingencies.mentions().collect(),
-        };
-        (mentions, &self.catalogue)
     }
 
     /// It reads no large file again that the `previous` set had.
@@ -223,9 +155,12 @@ impl Inputs {
                     .map(Arc::new),
             };
             required(INTERFACES)?;
-            let mut inputs = Self::on(grid, catalogue, forecast, bytes)?;
-            if let Some(before) = kept(CASE) {
-                inputs.former_sites = inputs.sites_left(before);
+            let mut inputs = Self::on(grid, catalogue, forecast, |name| {
+                bytes(name).filter(|_| name != ORDERS || kept(ORDERS).is_none())
+            })?;
+            if let Some(kept) = kept(ORDERS) {
+                inputs.orders = kept.orders.clone();
+                inputs.misread.keep(ORDERS, &kept.misread);
             }
             grid::Result::Ok(inputs)
         };
@@ -259,8 +194,7 @@ impl Inputs {
             contingencies: any(bytes(CONTINGENCIES), |it| {
                 Contingencies::parse(it, case, &catalogue)
             })?,
-            orders: any(bytes(ORDERS), orders::parse)?,
-            former_sites: Default::default(),
+            orders: any(bytes(ORDERS), orders::parse)?.into(),
             grid: grid.clone(),
             catalogue,
             forecast: forecast.clone(),

@@ -1,6 +1,6 @@
 //! `orders.csv`: the desk's bounds on areas' imports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 
 use grid::PERIOD;
@@ -45,18 +45,47 @@ pub fn parse(bytes: &[u8]) -> grid::Result<Orders> {
         if area.is_empty() {
             return Err(row.error("it names no area"));
         }
-        let own: &mut Vec<Order> = orders.entry(area.into()).or_default();
-        let clashes = |it: &&Order| {
-            it.overlaps(&order.during) && (it.mw[0] > order.mw[1] || order.mw[0] > it.mw[1])
-        };
-        if let Some(Order { line, .. }) = own.iter().find(clashes) {
-            return Err(row.error(format_args!(
-                "no import keeps both this order and that of line {line}, whose span it overlaps"
-            )));
-        }
-        own.push(order);
+        orders.entry(area.into()).or_default().push(order);
     }
-    Ok(orders)
+    let clashes = orders.values().filter_map(|it| find_clash(it));
+    let Some([line, later]) = clashes.min_by_key(|it| it[1]) else {
+        return Ok(orders);
+    };
+    let row = table.rows().find(|it| it.line() == later);
+    Err(row.expect("it was read from there").error(format_args!(
+        "no import keeps both this order and that of line {line}, whose span it overlaps"
+    )))
+}
+
+/// The lines of two orders that overlap and contradict each other. It goes through time once, with the
+/// tightest of the running orders' bounds at hand.
+fn find_clash(orders: &[Order]) -> Option<[u64; 2]> {
+    let mut by_start = Vec::from_iter(orders);
+    by_start.sort_by_key(|it| it.during.start);
+    // The floors, and the ceilings with their signs turned.
+    let mut running = [BinaryHeap::new(), BinaryHeap::new()];
+    for (at, order) in by_start.iter().enumerate() {
+        for (side, heap) in running.iter_mut().enumerate() {
+            while let Some(&(_, other)) = heap.peek() {
+                let other: &Order = by_start[other];
+                if other.during.end <= order.during.start {
+                    heap.pop();
+                } else if other.mw[0] > order.mw[1] || order.mw[0] > other.mw[1] {
+                    return Some([other.line.min(order.line), other.line.max(order.line)]);
+                } else {
+                    break;
+                }
+            }
+            heap.push((in_order([order.mw[0], -order.mw[1]][side]), at));
+        }
+    }
+    None
+}
+
+/// An integer that sorts as the number does.
+fn in_order(mw: f64) -> i64 {
+    let bits = mw.to_bits() as i64;
+    if bits < 0 { bits ^ i64::MAX } else { bits }
 }
 
 fn order(row: Row) -> grid::Result<Order> {
@@ -87,7 +116,13 @@ impl Inputs {
     /// Each period's bounds, unless it has none. An order holds in every period that its span touches.
     /// Two that meet within a period may cross.
     pub fn orders(&self, area: &str, start: Timestamp, periods: usize) -> Option<Bounds> {
-        let own = self.orders.get(area)?;
+        let cycle = start..start + PERIOD * periods as i32;
+        let own = Vec::from_iter(
+            self.orders
+                .get(area)?
+                .iter()
+                .filter(|it| it.overlaps(&cycle)),
+        );
         let period = |index: usize| {
             let from = start + PERIOD * index as i32;
             let orders = own.iter().filter(|it| it.overlaps(&(from..from + PERIOD)));
@@ -135,4 +170,28 @@ impl Inputs {
             .filter(move |it| self.bus(it.0).is_none() && is_due(it.1));
         unlisted.map(|it| it.0)
     }
+}
+
+#[test]
+fn a_clash_is_found_just_when_some_two_orders_have_one() {
+    use rand::prelude::*;
+    let mut clashes = 0;
+    for seed in 0..2000 {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let orders = Vec::from_iter((0..6).map(|line| {
+            let from = Timestamp::UNIX_EPOCH + PERIOD * random.random_range(0..12);
+            let mut mw = [(); 2].map(|()| f64::from(random.random_range(-4..4)));
+            mw.sort_by(f64::total_cmp);
+            mw[line % 2] = [mw[line % 2], UNBOUNDED[line % 2]][random.random_range(0..2)];
+            let (during, line) = (from..from + PERIOD * random.random_range(1..5), line as u64);
+            Order { during, mw, line }
+        }));
+        let clash = |a: &Order, b: &Order| a.overlaps(&b.during) && a.mw[0] > b.mw[1];
+        let expected = orders.iter().any(|a| orders.iter().any(|b| clash(a, b)));
+        let found = find_clash(&orders).map(|it| it.map(|it| &orders[it as usize]));
+        assert_eq!(found.is_some(), expected, "seed {seed}");
+        assert!(found.is_none_or(|[a, b]| clash(a, b) || clash(b, a)));
+        clashes += usize::from(expected);
+    }
+    assert!((400..1600).contains(&clashes), "{clashes}");
 }

@@ -2,15 +2,15 @@
 
 use std::ops::Range;
 
-use grid::PERIOD;
 use grid::table::Row;
+use grid::{Mention, PERIOD};
 use jiff::Timestamp;
 use jiff::civil::Time;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
 
 use super::OUTAGES;
-use super::rows::{self, Catalogue, Mention, Named};
+use super::rows::{self, Catalogue, Named};
 
 /// How far any place's clocks are behind UTC.
 const PLACES_HOURS: Range<i64> = -14..12;
@@ -33,13 +33,8 @@ impl Outage {
         self.during.start < span.end && span.start < self.during.end
     }
 
-    pub fn mention(&self) -> Mention<'_> {
-        Mention {
-            named: &self.named,
-            about: String::new(),
-            says: format!("{:?}", self.during),
-            until: self.during.end,
-        }
+    pub fn mention(&self) -> Mention {
+        self.named.mention("", format!("{:?}", self.during))
     }
 }
 

@@ -48,7 +48,6 @@ impl InputReader {
                 "{CASE}: {lost}. To lift a limit, widen it, and a rating by twenty times at most"
             ));
         }
-        inputs.check_rows_kept(before, self.start)?;
         inputs.check_ramps_kept(before, self.start)
     }
 
@@ -124,22 +123,6 @@ impl Reader for InputReader {
             true => inputs.check_tenfold(before, self.start),
             false => Ok(()),
         }
-    }
-
-    fn admit_without(
-        &self,
-        refused: &Files,
-        inputs: &Inputs,
-        before: &Inputs,
-    ) -> Result<(), String> {
-        let list = refused
-            .get(CASE)
-            .and_then(|it| inputs.list_meant_for(&it.bytes, before));
-        list.map_or(Ok(()), |it| {
-            Err(format!(
-                "{it}: it has the numbers of the {CASE} that is refused, and waits for that"
-            ))
-        })
     }
 
     fn parse(&self, files: &Files, previous: Option<(&Files, &Inputs)>) -> Result<Inputs, String> {

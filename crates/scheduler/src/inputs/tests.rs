@@ -45,7 +45,7 @@ fn any_refused_file_leaves_the_same_inputs_in_force() {
                 documents::Snapshot::of(files.clone(), reader.parse(&files, None).map(Into::into));
             files.extend([file((name, bad))]);
             assert!(reader.parse(&files, None).is_err(), "{name}: {bad}");
-            let snapshot = documents::accept(&reader, &files, |_| true, &old);
+            let snapshot = documents::accept(&reader, &files, &(), &old);
             assert_eq!(Vec::from_iter(snapshot.refused.keys()), [name]);
             let inputs = snapshot.value.clone().unwrap();
             let outlook = inputs.outlooks(start, 1).unwrap().remove(0);
@@ -100,6 +100,7 @@ fn reader() -> InputReader {
 fn follow(before: &Files, files: &Files) -> Result<Vec<usize>, String> {
     let first = reader().parse(before, None).unwrap();
     let inputs = reader().parse(files, Some((before, &first)))?;
+    inputs.check_lists(&first, reader().start, |_| Past::default())?;
     Ok(inputs
         .outlooks(reader().start, 1)
         .unwrap()
@@ -196,7 +197,12 @@ fn a_new_case_moves_no_area_and_no_profile_to_another_bus() {
     );
     let between = reader().parse(&lists, Some((&first, &old))).unwrap();
     let last = following(traded("a,3", ""), 3);
-    assert_eq!(reader().parse(&last, Some((&lists, &between))).err(), None);
+    let last = reader().parse(&last, Some((&lists, &between))).unwrap();
+    let past = |name: &str| Past {
+        below: first.get(name).map(|it| &*it.bytes),
+        bases: Vec::new(),
+    };
+    assert_eq!(last.check_lists(&between, reader().start, past), Ok(()));
 }
 
 #[test]
@@ -275,20 +281,5 @@ fn so_is_any_list_with_a_column_that_may_say_whether_or_how_much_a_row_counts() 
         );
         assert_eq!(reader().doubts(&stored(spare)).len(), 1);
         assert_eq!(reader().admit(name, &stored("note"), None), Ok(()));
-    }
-}
-
-#[test]
-fn a_list_that_follows_a_refused_case_waits_for_it_and_no_other_does() {
-    let weak = |branch: &str, mva| branch.replace("0.1 0 90", &format!("0.3 0 {mva}"));
-    let first = files(&[&weak(TO_TWO, 60), TO_THREE], "a,2", "branch,bus:1-2,,");
-    let old = documents::Snapshot::of(first.clone(), reader().parse(&first, None).map(Into::into));
-    for (area, outages, waiting) in [
-        ("a,3", "branch,bus:1-3,,", &[INTERFACES, OUTAGES, CASE][..]),
-        ("a,1", "branch,bus:1-2,,\ngenerator,1,,", &[CASE]),
-    ] {
-        let next = files(&[&weak(TO_THREE, 0), TO_TWO], area, outages);
-        let refused = documents::accept(&reader(), &next, |_| true, &old).refused;
-        assert!(refused.keys().eq(waiting), "{refused:?}");
     }
 }

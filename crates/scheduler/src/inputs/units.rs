@@ -4,11 +4,11 @@ use std::collections::{HashMap, HashSet};
 
 use grid::matpower::{Case, Generator, Part};
 use grid::table::{Row, Table};
-use grid::{Forecast, PERIOD};
-use jiff::{SignedDuration, Timestamp};
+use grid::{Forecast, Mention, PERIOD};
+use jiff::Timestamp;
 
 use super::market::{self, Market};
-use super::rows::{Catalogue, Mention, Named};
+use super::rows::{Catalogue, Named};
 use super::{METER, UNITS, profiles};
 
 pub const COLUMNS: [&str; 4] = ["floor_profile", "limit_profile", "ramp_mw", "response"];
@@ -39,30 +39,21 @@ pub struct Reading {
 }
 
 impl Unit {
-    pub fn mention(&self) -> Mention<'_> {
-        Mention {
-            named: &self.named,
-            about: String::new(),
-            says: format!(
-                "{:?}",
-                (&self.profiles, self.ramp_mw, self.response, &self.market)
-            ),
-            until: Timestamp::MAX,
-        }
+    pub fn mention(&self) -> Mention {
+        let says = (&self.profiles, self.ramp_mw, self.response, &self.market);
+        self.named.mention("", format!("{says:?}"))
     }
 }
 
 impl Reading {
-    pub fn mention(&self) -> Mention<'_> {
-        let until = self
-            .time
-            .checked_add(PERIOD + SignedDuration::from_nanos(1));
-        Mention {
-            named: &self.named,
-            about: self.time.to_string(),
-            says: self.p_mw.to_string(),
-            until: until.unwrap_or(Timestamp::MAX),
-        }
+    /// Whether a cycle that starts then, or later, may use it.
+    pub fn counts_at(&self, start: Timestamp) -> bool {
+        start.duration_since(self.time) <= PERIOD
+    }
+
+    pub fn mention(&self) -> Mention {
+        self.named
+            .mention(self.time.to_string(), self.p_mw.to_string())
     }
 }
 

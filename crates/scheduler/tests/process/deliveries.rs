@@ -257,7 +257,7 @@ async fn with_an_empty_registry_a_case_that_moves_an_outage_is_judged_by_the_sav
 }
 
 #[tokio::test]
-async fn a_list_that_came_during_the_stop_for_an_upgrade_is_delivered() {
+async fn a_list_that_came_during_the_stop_for_an_upgrade_waits_with_an_alarm() {
     let rig = Rig::new().await;
     rig.deliver(OUTAGES, &outage(2));
     rig.scheduler("two", |_| {});
@@ -266,11 +266,11 @@ async fn a_list_that_came_during_the_stop_for_an_upgrade_is_delivered() {
     save_as_in_force(&rig);
     rig.deliver(OUTAGES, &outage(3));
     rig.scheduler("one", |config| config.metrics = Some(health));
-    admin.watch_inputs(first).await.unwrap();
-    assert_eq!(in_force(&rig, OUTAGES).await, outage(3));
+    says(health, "outages.csv: a plain name").await;
     eventually(async || (!rig.path("one/in-force").exists()).then_some(())).await;
-    assert!(!rig.inputs("one").join(OUTAGES).exists());
-    says(health, " 200 ").await;
+    assert_eq!(admin.inputs().await.unwrap().version, first);
+    let left = fs::read_to_string(rig.inputs("one").join(OUTAGES));
+    assert_eq!(left.unwrap(), outage(3));
 }
 
 #[tokio::test]

@@ -90,6 +90,7 @@ impl Forecasts {
             let judged = documents::parse(&reader, &late, set.in_force()).and_then(|inputs| {
                 (review_list.arrivals).admit_late_forecast(&inputs, previous, below)?;
                 succession::admit_periods(&inputs)?;
+                document.check_lot(|it| super::fitting::is_made_up_for(review_list, it))?;
                 Ok(inputs.area.forecast.clone())
             });
             let higher = Vec::from_iter(self.0.range(&document.id..).map(|it| periods(it.1)));

@@ -6,6 +6,7 @@
 mod arrival;
 pub mod charge;
 pub(crate) mod figures;
+mod fitting;
 mod forecasts;
 mod heavy;
 mod judge;

@@ -24,9 +24,6 @@ pub struct Inputs {
     /// Why a new one like it is refused, if it is read as an earlier release did.
     pub misread_switching: Option<String>,
     pub spare: BTreeMap<&'static str, grid::table::Spare>,
-    /// See [`Area::note_moves`].
-    pub(super) former_buses: Arc<BTreeMap<String, u64>>,
-    pub(super) former_switched: BTreeSet<Reference>,
     /// The row of each tie's branch.
     pub ties: BTreeMap<String, usize>,
     pub outages: BTreeSet<String>,
@@ -107,11 +104,9 @@ impl Reader<'_> {
             files: digest,
             network_file: AreaFiles::network_file(&files[AreaFiles::SETTINGS].bytes)?,
             branches: switching.iter().map(|(row, it)| (*row, it.1)).collect(),
-            former_switched: succession::former_switched((files, &switched), previous),
             switched,
             misread_switching: misread_switching.map(|it| it.to_string()),
             spare: lists::spare(files)?,
-            former_buses: succession::former_buses((files, &area), previous),
             ties,
             outages: lists::outages(files, &area)?,
             area,

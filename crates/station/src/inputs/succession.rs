@@ -1,42 +1,12 @@
 //! What a new model or list must keep of the one that it follows.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use agent::Tie;
-use documents::Files;
-use grid::{Area, Conditions, Elements, Reference, Standing};
+use grid::{Conditions, Elements, Reference};
 
-use super::model::is_same;
 use super::{Inputs, SWITCHING};
 use crate::telecontrol::{PointId, PointKind};
-
-/// See [`Area::note_moves`]. A new network starts with none.
-pub(super) fn former_buses(
-    (files, area): (&Files, &Area),
-    previous: Option<(&Files, &Inputs)>,
-) -> Arc<BTreeMap<String, u64>> {
-    let Some((_, before)) = previous.filter(|it| is_same(files, it.0, &it.1.network_file)) else {
-        return Arc::default();
-    };
-    let mut buses = before.former_buses.clone();
-    if !Arc::ptr_eq(&area.devices, &before.area.devices) {
-        area.note_moves(&before.area, Arc::make_mut(&mut buses));
-    }
-    buses
-}
-
-/// See [`Standing::former_switched`].
-pub(super) fn former_switched(
-    (files, switched): (&Files, &[Reference]),
-    previous: Option<(&Files, &Inputs)>,
-) -> BTreeSet<Reference> {
-    match previous.filter(|it| is_same(files, it.0, &it.1.network_file)) {
-        Some((_, before)) if before.switched == switched => before.former_switched.clone(),
-        Some((_, before)) => before.switched.iter().cloned().collect(),
-        None => BTreeSet::new(),
-    }
-}
 
 /// One period that can't be modelled would leave the area without a summary for all the others.
 pub(super) fn admit_periods(inputs: &Inputs) -> Result<(), String> {
@@ -68,13 +38,7 @@ pub(super) fn admit_model(
             "{name}: {cause}. If that is meant, give the file another name, in area.toml too"
         ));
     }
-    let standing = [previous, inputs].map(|it| Standing {
-        switched: it.switched.iter().cloned().collect(),
-        outages: it.outages.clone(),
-        former_switched: it.former_switched.clone(),
-        former_buses: BTreeMap::clone(&it.former_buses),
-    });
-    (new.check_references(old, standing.each_ref())).map_err(|cause| format!("{name}: {cause}"))
+    (new.check_device_ids(old)).map_err(|cause| format!("{name}: {cause}"))
 }
 
 pub(super) fn admit_list(

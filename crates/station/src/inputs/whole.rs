@@ -6,12 +6,10 @@ use std::sync::Arc;
 use documents::{Document, Files, Snapshot};
 use grid::AreaFiles;
 
+use super::fitting::{Choice, Offer};
 use super::model::Reader;
 use super::review_list::{ReviewList, Verdict, revision};
 use super::{FIXED_NAMES, FORECAST, Inputs, OUTAGES, SWITCHING, is_noted};
-
-/// One document of each file.
-type Choice<'a> = BTreeMap<&'a str, &'a Document>;
 
 #[derive(Clone)]
 pub struct Whole {
@@ -78,9 +76,9 @@ impl Whole {
     }
 
     /// Judges the open documents, each file's in order of revision. `taken` sees each set that comes into force.
-    pub fn judge(
+    pub fn judge<'a>(
         &mut self,
-        review_list: &mut ReviewList,
+        review_list: &mut ReviewList<'a>,
         reader: Reader,
         taken: &mut dyn FnMut(&Self, &mut ReviewList),
     ) {
@@ -89,17 +87,26 @@ impl Whole {
             return;
         }
         let mut round = |own: &mut Self,
-                         review_list: &mut ReviewList,
-                         offer: &dyn Fn(usize) -> Option<usize>| {
-            if own.offer(review_list, reader, offer) {
-                taken(own, review_list);
+                         review_list: &mut ReviewList<'a>,
+                         pick: &dyn Fn(&[&Document]) -> Option<usize>| {
+            let picked = queues(review_list).into_iter();
+            let picked = picked.filter_map(|(file, queue)| Some((file, queue[pick(&queue)?])));
+            let picked = Choice::from_iter(picked);
+            // A lot's members needn't have the same places in their queues.
+            for member in [None].into_iter().chain(picked.values().map(Some)) {
+                let new = member.map_or(Some(picked.clone()), |it| {
+                    with_lot(review_list, &picked, it)
+                });
+                if new.is_some_and(|it| own.offer(review_list, reader, it)) {
+                    taken(own, review_list);
+                }
             }
         };
         if self.set.value.is_err() {
             round(self, review_list, &|_| Some(0));
         }
         if self.set.value.is_err() {
-            round(self, review_list, &|length| Some(length - 1));
+            round(self, review_list, &|queue| Some(queue.len() - 1));
         }
         // Nothing orders two files' revisions, but their last ones are meant for each other.
         let most = |review_list: &ReviewList| {
@@ -110,14 +117,21 @@ impl Whole {
                 .unwrap_or(0)
         };
         let has_model = self.set.value.is_ok();
+        for list in lists_ahead(review_list).into_iter().filter(|_| has_model) {
+            round(self, review_list, &|queue| {
+                queue.iter().position(|it| it.id == list.id)
+            });
+        }
         for behind in (0..most(review_list)).rev().filter(|_| has_model) {
-            round(self, review_list, &|length| length.checked_sub(behind + 1));
+            round(self, review_list, &|queue| {
+                queue.len().checked_sub(behind + 1)
+            });
         }
         // Unless a last one is bad, and the one before it fits another file's.
         for behind in (1..most(review_list)).filter(|_| has_model) {
             if queues(review_list).len() > 1 {
-                round(self, review_list, &|length| {
-                    Some(length.saturating_sub(behind + 1))
+                round(self, review_list, &|queue| {
+                    Some(queue.len().saturating_sub(behind + 1))
                 });
             }
         }
@@ -159,17 +173,13 @@ impl Whole {
             && has_both(queues(review_list))
     }
 
-    /// Judges one document of each file together. `pick` gives its place in a queue of some length.
-    /// Returns whether any came into force.
-    fn offer(
+    /// Judges these together. Returns whether any came into force.
+    fn offer<'a>(
         &mut self,
-        review_list: &mut ReviewList,
+        review_list: &mut ReviewList<'a>,
         reader: Reader,
-        pick: &dyn Fn(usize) -> Option<usize>,
+        mut new: Choice<'a>,
     ) -> bool {
-        let picked = queues(review_list).into_iter();
-        let picked = picked.filter_map(|(file, queue)| Some((file, queue[pick(queue.len())?])));
-        let mut new = Choice::from_iter(picked);
         let mut chosen = highest(review_list);
         let before = self.files(&chosen);
         chosen.extend(&new);
@@ -188,11 +198,15 @@ impl Whole {
             misfit: misfit.as_deref(),
             ..reader
         };
-        let is_fresh = |file: &str| {
-            new.get(file)
-                .is_some_and(|it| review_list.verdict(it).is_none())
+        let offer = Offer {
+            review_list,
+            reader,
+            new: &new,
+            offered: &offered,
+            in_force: (self.set.in_force()).or(misfit.as_deref().map(|it| (&before, it))),
+            layouts: Default::default(),
         };
-        let mut set = documents::accept(&reader, &offered, is_fresh, &self.set);
+        let mut set = documents::accept(&reader, &offered, &offer, &self.set);
         let refused = std::mem::take(&mut set.refused);
         if let Ok(inputs) = &set.value {
             (set.files).retain(|it, _| FIXED_NAMES.contains(&&**it) || *it == inputs.network_file);
@@ -212,6 +226,43 @@ impl Whole {
         }
         is_news
     }
+}
+
+/// What is still open of the `picked`, with all of one's lot. `None` if that adds nothing.
+fn with_lot<'a>(
+    review_list: &ReviewList<'a>,
+    picked: &Choice<'a>,
+    member: &Document,
+) -> Option<Choice<'a>> {
+    let lot = Some(&member.context.lot).filter(|it| !it.is_empty())?;
+    let open = Vec::from_iter(queues(review_list).into_values().flatten());
+    let is_picked = |it: &&Document| {
+        picked
+            .get(&*it.id.name.file)
+            .is_some_and(|own| own.id == it.id)
+    };
+    let others = open
+        .iter()
+        .copied()
+        .filter(|it| lot.contains(&it.id) && !is_picked(it));
+    let is_open = open.iter().any(|it| it.id == member.id);
+    (others.clone().next()).filter(|_| is_open)?;
+    let all = open.iter().copied().filter(is_picked).chain(others);
+    Some(all.map(|it| (&*it.id.name.file, it)).collect())
+}
+
+/// The new lists that came well before each of several networks, and that must not be overtaken by the first.
+fn lists_ahead<'a>(review_list: &ReviewList<'a>) -> Vec<&'a Document> {
+    let all = queues(review_list).into_values().flatten();
+    let (mut lists, mut networks): (Vec<_>, Vec<_>) =
+        all.partition(|it| [SWITCHING, OUTAGES].contains(&&*it.id.name.file));
+    networks.retain(|it| !FIXED_NAMES.contains(&&*it.id.name.file));
+    lists.retain(|list| {
+        review_list.verdict(list).is_none()
+            && networks.len() > 1
+            && networks.iter().all(|it| list.is_ahead_of(it))
+    });
+    lists
 }
 
 /// By file, the open documents above the one that stands, in rising revision.

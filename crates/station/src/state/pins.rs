@@ -4,6 +4,7 @@
 //! a new network. The pin goes with the row.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use agent::Tie;
 use grid::Bindings;
@@ -67,6 +68,10 @@ impl State {
         else {
             return;
         };
+        // The judge has fitted the list to the new model, though it may have gone ahead of that.
+        if !Arc::ptr_eq(&now.area.devices, &then.area.devices) && !self.unused.contains_key(MOVED) {
+            self.unpin(&[SWITCHING.into()]);
+        }
         let Some(follow) = now.area.follower(&then.area) else {
             return;
         };

@@ -25,6 +25,7 @@ mod queues;
 mod random;
 mod readings;
 mod remembered;
+mod renumberings;
 mod restarts;
 mod returns;
 mod searches;

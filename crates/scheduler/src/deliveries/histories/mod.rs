@@ -4,6 +4,7 @@
 
 mod forecasts;
 mod registry;
+mod renumberings;
 mod world;
 
 use std::collections::BTreeMap;

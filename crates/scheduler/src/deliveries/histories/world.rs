@@ -3,9 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use documents::MARKER;
+use disk::RealDisk;
+use documents::{Document, Kept, MARKER};
 use jiff::{SignedDuration, Timestamp};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
@@ -13,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::registry::Registry;
 use crate::alarms::Alarms;
-use crate::deliveries::Deliveries;
+use crate::deliveries::{Deliveries, RULES};
 use crate::inputs::CASE;
 use crate::inputs::tests::GRID;
 use crate::time::Time;
@@ -124,6 +125,17 @@ impl World {
             fs::write(self.folder(scheduler).join(name), text).unwrap();
             fs::write(marker, "").unwrap();
         }
+    }
+
+    pub fn now(&self) -> SystemTime {
+        crate::deliveries::desk::system_time(START + self.began.elapsed())
+    }
+
+    /// Keeps them as one look at a stopped scheduler's folder does.
+    pub async fn find(&self, scheduler: usize, documents: Vec<Document>) {
+        let disk = Arc::new(RealDisk::open(self.folder(scheduler)).unwrap());
+        let kept = Kept::open(disk, RULES).await.unwrap();
+        kept.keep(documents).await.unwrap();
     }
 
     /// Stops it, and copies its folder and its state.

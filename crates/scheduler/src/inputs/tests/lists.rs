@@ -161,7 +161,14 @@ fn a_new_case_moves_no_row_of_any_list() {
 
         let (then, files) = (with(&[1, 2], &[]), set(&[2, 1], numbers));
         let [then, now] = [&then, &files].map(|it| Inputs::parse(it, None).unwrap());
-        assert!(now.check_meant_for(&then, name, &files).is_err(), "{name}");
+        let (layout, is_waiting) = (then.layout(), false);
+        let past = |_: &str| Past {
+            below: None,
+            bases: vec![grid::Origin { layout, is_waiting }],
+        };
+        let empty = Inputs::parse(&with(&[2, 1], &[]), None).unwrap();
+        let verdict = now.check_lists(&empty, reader().start, past);
+        assert!(verdict.is_err_and(|it| it.contains(name)), "{name}");
     }
 }
 

@@ -1,0 +1,106 @@
+//! The lists as [`grid::Fitting`] takes them.
+
+use std::sync::Arc;
+
+use documents::Files;
+use grid::matpower::Case;
+use grid::{Fitting, Layout, List, Mention, Origin, Target};
+use jiff::Timestamp;
+
+use super::{CASE, CONTINGENCIES, INTERFACES, Inputs, LISTS, LOADS, METER, OUTAGES, UNITS};
+
+/// What is known of one list beyond its rows.
+#[derive(Default)]
+pub struct Past<'a> {
+    /// What it was a moment before the one in force, beside the same case.
+    pub below: Option<&'a [u8]>,
+    pub bases: Vec<Origin<'a>>,
+}
+
+/// `None` if it can't be read.
+pub fn layout_of(case: &[u8]) -> Option<Layout> {
+    Some(Case::parse(CASE, case).ok()?.layout())
+}
+
+impl Inputs {
+    pub(crate) fn layout(&self) -> &Layout {
+        self.catalogue.layout(self.grid.case())
+    }
+
+    /// Refuses unless each row that counts from `start` on means what it was meant to.
+    pub(crate) fn check_lists<'a>(
+        &'a self,
+        before: &'a Self,
+        start: Timestamp,
+        past: impl Fn(&str) -> Past<'a>,
+    ) -> Result<(), String> {
+        let is_same_case = Arc::ptr_eq(&self.grid, &before.grid);
+        let mut fitting = None;
+        for file in LISTS {
+            let Past { below, bases } = past(file);
+            if is_same_case && bases.is_empty() {
+                continue;
+            }
+            let list = List {
+                file,
+                rows: self.mentions(file, start),
+                in_force: before.mentions(file, start),
+                below: (below.filter(|_| !is_same_case))
+                    .and_then(|it| before.read_list(file, it, start)),
+                bases,
+            };
+            (fitting.get_or_insert_with(|| Fitting::new(CASE, before.layout(), self.layout())))
+                .fit(&list)?;
+        }
+        Ok(())
+    }
+
+    /// The lists that have followed their elements into another `case`, from what they were `below`.
+    pub(crate) fn lists_ahead_of(
+        &self,
+        case: &[u8],
+        below: &Files,
+        start: Timestamp,
+    ) -> Vec<String> {
+        let Some(next) = (!below.is_empty()).then(|| layout_of(case)).flatten() else {
+            return Vec::new();
+        };
+        let fitting = Fitting::new(CASE, self.layout(), &next);
+        let ahead = below.iter().filter(|(file, it)| {
+            (self.read_list(file, &it.bytes, start))
+                .is_some_and(|it| fitting.has_gone_ahead(&self.mentions(file, start), &it))
+        });
+        ahead.map(|it| it.0.clone()).collect()
+    }
+
+    fn read_list(&self, file: &str, bytes: &[u8], start: Timestamp) -> Option<Vec<Mention>> {
+        let (grid, catalogue) = (self.grid.clone(), self.catalogue.clone());
+        let only = |it: &str| (it == file).then_some(bytes);
+        let read = Self::on(grid, catalogue, self.forecast.clone(), only).ok()?;
+        Some(read.mentions(file, start))
+    }
+
+    fn mentions(&self, file: &str, start: Timestamp) -> Vec<Mention> {
+        let buses = &self.grid.case().buses;
+        let at = |row: usize, what: String| Mention::new(Target::Bus(buses[row].id), what, "");
+        match file {
+            INTERFACES => (self.interfaces.iter())
+                .map(|(area, &bus)| at(self.grid.row(bus), area.clone()))
+                .collect(),
+            LOADS => (self.loads.iter().enumerate())
+                .filter_map(|(row, it)| Some(at(row, format!("the profile {}", it.as_ref()?))))
+                .collect(),
+            OUTAGES => (self.outages.iter())
+                .filter(|it| it.overlaps(&(start..Timestamp::MAX)))
+                .map(|it| it.mention())
+                .collect(),
+            UNITS => self.units.iter().map(|it| it.mention()).collect(),
+            METER => (self.meter.iter())
+                .filter(|it| it.counts_at(start))
+                .map(|it| it.mention())
+                .collect(),
+            CONTINGENCIES => self.contingencies.mentions().collect(),
+            _ => Vec::new(),
+        }
+    }
+}
