@@ -163,7 +163,9 @@ impl Sender<'_> {
                 self.send(&files[..1]);
             }
             2 => {
-                self.change(feed);
+                // It only adds. A dropped row whose number returns would look like one that wasn't mended.
+                let more = self.random.random_range(0..SPURS);
+                self.intents[feed][more] = self.intents[feed][more].max(1);
                 self.send(&self.files(&next));
             }
             3 => {

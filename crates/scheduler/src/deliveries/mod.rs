@@ -186,6 +186,7 @@ impl Deliveries {
             never = self.keep_finding_undone() => never,
             never = self.keep_judging_late() => never,
             never = self.keep_comparing_forecasts() => never,
+            never = self.keep_finding_rows() => never,
             never = self.keep_tidy(alarms) => never,
         }
     }

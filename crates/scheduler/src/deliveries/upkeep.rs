@@ -75,6 +75,25 @@ impl Deliveries {
         }
     }
 
+    /// The gate must not wait for a search through every forecast that has dropped its first row.
+    pub(super) async fn keep_finding_rows(&self) -> Infallible {
+        let (mut changed, mut last) = (self.changes(), None);
+        loop {
+            let (shared, reader) = (self.shared(), self.desk.state().reader.clone());
+            let now = Some((shared.version.version, reader.start, reader.periods));
+            if let Some(inputs) = shared
+                .inputs()
+                .ok()
+                .filter(|_| now != last && reader.periods > 0)
+            {
+                let (client, version) = (&self.desk.client, &shared.version);
+                let search = inputs.completed_rows(client, version, reader.start, reader.periods);
+                last = search.await.ok().and(now);
+            }
+            _ = timeout(CHECK_EVERY, changed.changed()).await;
+        }
+    }
+
     pub(super) async fn keep_tidy(&self, alarms: &Alarms) -> Infallible {
         let mut judged = self.desk.judged.subscribe();
         loop {

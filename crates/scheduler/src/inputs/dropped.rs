@@ -3,17 +3,49 @@
 //! It reads only the registry's versions, so everyone who asks about a schedule gets the same rows.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use grid::table::{Cell, Writer};
 use grid::{Forecast, PERIOD};
 use jiff::Timestamp;
-use ledger::Cycle;
+use ledger::{Cycle, InputFile};
 use protocol::Client;
 
 use super::lower::{Lower, read};
 use super::{Inputs, PROFILES};
+
+/// The open cycle, and those whose gate or outputs may still ask.
+const MOST_SEARCHES: usize = 3;
+
+/// By a cycle's start and periods, the last search for its rows. Each set of inputs passes them to the next.
+#[derive(Default)]
+pub struct Searches(Mutex<BTreeMap<(Timestamp, usize), Search>>);
+
+#[derive(Clone)]
+struct Search {
+    /// Where it began.
+    file: InputFile,
+    /// Those that gave rows, from that one down.
+    used: Vec<Arc<Forecast>>,
+    /// As [`Lower::older`].
+    older: usize,
+}
+
+impl Searches {
+    fn all(&self) -> MutexGuard<'_, BTreeMap<(Timestamp, usize), Search>> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    fn note(&self, span: (Timestamp, usize), search: Search) {
+        let mut all = self.all();
+        all.insert(span, search);
+        if all.len() > MOST_SEARCHES {
+            let farthest = (all.keys().copied()).max_by_key(|it| it.0.duration_since(span.0).abs());
+            all.retain(|it, _| Some(*it) != farthest);
+        }
+    }
+}
 
 impl Inputs {
     /// These inputs, which are that version, as the cycle's schedule uses them.
@@ -36,7 +68,17 @@ impl Inputs {
         version: &ledger::Inputs,
         cycle: &Cycle,
     ) -> anyhow::Result<Option<Bytes>> {
-        let (start, periods) = (cycle.start, cycle.periods as usize);
+        (self.completed_rows(client, version, cycle.start, cycle.periods as usize)).await
+    }
+
+    /// The same. Whoever calls it ahead of the gate saves the gate its search.
+    pub(crate) async fn completed_rows(
+        &self,
+        client: &Client,
+        version: &ledger::Inputs,
+        start: Timestamp,
+        periods: usize,
+    ) -> anyhow::Result<Option<Bytes>> {
         let own = (self.forecast.as_ref()).filter(|it| it.rows(start, periods).is_err());
         let Some((own, file)) = own.zip(version.files.get(PROFILES)) else {
             return Ok(None);
@@ -49,13 +91,23 @@ impl Inputs {
             Rows::new(own, start, periods),
             Lower::new(client, file, start),
         );
+        let last = self.searches.all().get(&(start, periods)).cloned();
+        let mut used = vec![own.clone()];
         while !rows.is_whole() {
+            if let Some(last) = last.as_ref().filter(|it| lower.skip(&it.file, it.older)) {
+                used.extend(last.used.iter().filter(|it| rows.fill(it)).cloned());
+                break;
+            }
             // A forecast that can't be used still supersedes those before it.
             match lower.next().await? {
-                Some(it) if is_in_step(&it.forecast, start) => rows.fill(&it.forecast),
+                Some(it) if is_in_step(&it.forecast, start) => {
+                    used.extend(Some(it.forecast).filter(|it| rows.fill(it)));
+                }
                 _ => break,
             }
         }
+        let (file, older) = (file.clone(), lower.older);
+        (self.searches).note((start, periods), Search { file, used, older });
         let Some(bytes) = rows.into_csv() else {
             return Ok(None);
         };
@@ -109,7 +161,9 @@ impl Rows {
     }
 
     /// A row comes whole from one forecast. A profile which that one lacks has no value there.
-    fn fill(&mut self, forecast: &Forecast) {
+    /// Returns whether it had any that were missing.
+    fn fill(&mut self, forecast: &Forecast) -> bool {
+        let before = self.missing.len();
         self.missing.retain(|&period| {
             let time = self.start + PERIOD * period as i32;
             for (name, values) in &mut self.profiles {
@@ -118,6 +172,7 @@ impl Rows {
             }
             forecast.rows(time, 1).is_err()
         });
+        self.missing.len() < before
     }
 
     fn is_whole(&self) -> bool {

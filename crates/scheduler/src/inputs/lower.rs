@@ -33,7 +33,8 @@ pub struct Lower<'a> {
     /// That one's forecast, while late ones above it go first.
     waiting: Option<Found>,
     late: BTreeMap<Revision, Digest>,
-    older: usize,
+    /// How many have started before the cycle.
+    pub older: usize,
 }
 
 impl<'a> Lower<'a> {
@@ -67,6 +68,17 @@ impl<'a> Lower<'a> {
         self.older +=
             usize::from((found.as_ref()).is_some_and(|it| it.forecast.start < self.start));
         Ok(found)
+    }
+
+    /// Whether all that is left is what a search from this `file` has found, in so many `older` ones.
+    pub fn skip(&mut self, file: &InputFile, older: usize) -> bool {
+        let key = |it: &InputFile| (it.version, it.digest, it.dated, it.late.clone());
+        let is_known = self.waiting.is_none()
+            && self.stood.as_ref().map(key) == Some(key(file))
+            && (self.late.iter()).all(|(revision, digest)| file.has_late(*revision, *digest))
+            && self.older + older < MOST_OLDER;
+        self.older += if is_known { older } else { 0 };
+        is_known
     }
 
     /// Searches history no further, so that only what has been found there is left.

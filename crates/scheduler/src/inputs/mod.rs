@@ -84,6 +84,7 @@ pub struct Inputs {
     unread_plans: Option<String>,
     contingencies: Contingencies,
     orders: Arc<orders::Orders>,
+    searches: Arc<dropped::Searches>,
 }
 
 impl Inputs {
@@ -162,6 +163,9 @@ impl Inputs {
                 inputs.orders = kept.orders.clone();
                 inputs.misread.keep(ORDERS, &kept.misread);
             }
+            if let Some((_, previous)) = previous {
+                inputs.searches = previous.searches.clone();
+            }
             grid::Result::Ok(inputs)
         };
         parse().map_err(|error| error.to_string())
@@ -183,6 +187,7 @@ impl Inputs {
         let (case, profiles) = (grid.case(), forecast.as_deref());
         let mut inputs = Self {
             unread_plans: None,
+            searches: Arc::default(),
             interfaces: any(bytes(INTERFACES), |it| interfaces(it, &grid))?,
             outages: any(bytes(OUTAGES), |it| outages::parse(it, &catalogue))?,
             loads: any(bytes(LOADS), |it| profiles::loads(it, case, profiles))?,
