@@ -37,4 +37,5 @@ Its first runs failed on a lot that renumbered and also dropped a row, whose num
 - Nothing tells a real change from a mended list if the change is just what the next network's numbers would ask for. That takes a network within a period for bus numbers, or a second for rows.
 - Areas and schedulers still pair a backlog's documents in their own ways, one from the end and one from the start.
 - The alarm for a list that went ahead of a refused `PUT` is only in memory, and only a scheduler has it.
+- An area's `ties.csv` and its readings are judged alone, whatever becomes of their lot.
 - The histories have no changes of unit, plain names, lost `state` or folders of 0.5.0.

@@ -97,8 +97,12 @@ pub fn parse<R: Reader>(
     files: &Files,
     previous: Option<(&Files, &R::Value)>,
 ) -> Result<R::Value, String> {
-    let parsed = catch_unwind(AssertUnwindSafe(|| reader.parse(files, previous)));
-    parsed.unwrap_or_else(|_| Err("reading the inputs crashed: see the log".into()))
+    refusing_crashes(|| reader.parse(files, previous))
+}
+
+fn refusing_crashes<T>(read: impl FnOnce() -> Result<T, String>) -> Result<T, String> {
+    let read = catch_unwind(AssertUnwindSafe(read));
+    read.unwrap_or_else(|_| Err("reading the inputs crashed: see the log".into()))
 }
 
 /// The one judgement that puts `files` in force after `old`.
@@ -173,7 +177,7 @@ pub fn accept<R: Reader>(
         let value = match &old.value {
             Ok(value) if is_same => Ok(value.clone()),
             _ => judge(reader, &files, old).and_then(|value| {
-                terms.check_lists(&files, &value)?;
+                refusing_crashes(|| terms.check_lists(&files, &value))?;
                 Ok(value.into())
             }),
         };

@@ -206,7 +206,8 @@ pub fn last_change<'a>(
     let came_after = !context.lot.contains(standing)
         && (context.bases.iter()).any(|it| it.of(network).last() == Some(standing));
     let is_recent = time < change[1].arrived + grid::PERIOD.unsigned_abs();
-    (came_after && is_recent).then_some([change[0], change[1]])
+    (came_after && is_recent && !mentions(inputs, file).is_empty())
+        .then_some([change[0], change[1]])
 }
 
 /// Whether the rest of a lot needn't wait for this member: it is accepted, or is no model and only came too late.
