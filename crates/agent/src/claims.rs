@@ -63,13 +63,17 @@ pub async fn claim(
                         }
                     }
                 }
-                Err(_)
-                    if persist(|| client.view(area)).await?.status.incarnation
-                        != start.previous =>
-                {
-                    break;
+                Err(cause) => {
+                    let view = persist(|| client.view(area)).await?;
+                    if view.status.incarnation != start.previous {
+                        break;
+                    }
+                    // The active copy may have failed just after naming this one.
+                    if site.is_at_home() == Some(false) {
+                        site.hear_inputs(&view.inputs);
+                    }
+                    cause.into()
                 }
-                Err(cause) => cause.into(),
             };
             if !std::mem::replace(&mut has_waited, true) {
                 tracing::warn!("{cause}, so this one waits");

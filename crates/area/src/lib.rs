@@ -25,6 +25,7 @@ use pool::Membership;
 use proofs::uploader::ArchiveUploader;
 use protocol::pair::{LOCAL, Link, Listener};
 use protocol::{Client, Role};
+use station::status::STORE;
 use station::{Config, Standby};
 
 pub use os::SOLVER_THREAD;
@@ -91,13 +92,10 @@ pub async fn hand_over(mut config: Config, folder: &Path, limit: Duration) -> an
         address = format!("{LOCAL}{}", folder.join(socket).display());
     }
     config.registry.identity.0 = folder.join(config.registry.identity.0);
-    let (identity, client) = (
-        &config.registry.identity,
-        Client::connect(&config.registry)?,
-    );
+    let (registry, client) = (&config.registry, Client::connect(&config.registry)?);
     let directory = pool::Directory::of(&folder.join(".."));
-    let link = Arc::new(Link::new(identity)?.resolving(move |it| directory.address(it)));
-    let area = identity.holder()?.identity.name;
+    let link = Arc::new(Link::new(registry)?.resolving(move |it| directory.address(it)));
+    let area = registry.identity.holder()?.identity.name;
     runner::hand_over(&area, &client, &Remote { link, address }, limit).await
 }
 
@@ -117,7 +115,7 @@ async fn serve_as(
     let (mut around, outputs) = (Surroundings::real(config)?, station::outputs_folder(config));
     let mut door = None;
     if let Some(Standby { listen, peer }) = config.standby.clone() {
-        let mut link = Link::new(&config.registry.identity)?;
+        let mut link = Link::new(&config.registry)?;
         if let Some((seat, directory)) = member.and_then(Membership::place) {
             link = link.resolving(move |it| directory.address(it));
             around.seat = Some(seat);
@@ -144,9 +142,9 @@ async fn serve_as(
                 Box::new(move || own.upgrade().is_some_and(|it| it.is_sure_of_names()));
             let mut faults = uploader.keep_uploading()?;
             while faults.changed().await.is_ok() {
-                station.fault("store", faults.borrow_and_update().clone());
+                station.fault(STORE, faults.borrow_and_update().clone());
             }
-            station.fault("store", Some("copying the archive has stopped".into()));
+            station.fault(STORE, Some("copying the archive has stopped".into()));
         }
         std::future::pending().await
     };

@@ -45,11 +45,13 @@ pub struct Holdings {
     pub(crate) moving: Vec<Id>,
 }
 
-/// A document that may be its sender's latest has got 409.
+/// A document that may be its sender's latest has got 409, or has lost to a number that a receiver gave.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Conflict {
     /// Its file, and the revision that must be passed to end it.
     pub above: Name,
+    /// Whether what stands may well be outdated, so that the file counts as refused.
+    pub holds: bool,
     pub cause: String,
 }
 
@@ -210,7 +212,8 @@ impl Holdings {
         (self.conflicts.values()).filter(|it| !self.is_passed(&it.above))
     }
 
-    pub(crate) fn lacks(&self, conflict: &Conflict) -> bool {
+    /// Whether that conflict stands, and is news.
+    pub fn lacks(&self, conflict: &Conflict) -> bool {
         !self.is_passed(&conflict.above)
             && self.conflicts.get(&conflict.above.file) < Some(conflict)
     }

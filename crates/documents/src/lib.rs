@@ -22,6 +22,7 @@ mod marker;
 mod name;
 mod numbering;
 mod retired;
+mod rivals;
 
 pub use answer::Answer;
 pub use context::{Basis, Context, Kind, Rules};

@@ -18,7 +18,7 @@ pub struct Numbering {
 }
 
 impl Numbering {
-    const AMENDMENTS: u64 = 1_000_000_000;
+    pub(crate) const AMENDMENTS: u64 = 1_000_000_000;
 
     /// Whether a receiver chose this revision, at an incarnation of 1 or more.
     pub fn gave(revision: Revision) -> bool {

@@ -42,7 +42,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Route {
     pub fn new(site: &station::Config, peers: Vec<String>) -> Result<Self> {
         Ok(Self::Fixed {
-            link: Link::new(&site.registry.identity)?,
+            link: Link::new(&site.registry)?,
             state: Arc::new(site.state.clone().into()),
             peers,
         })

@@ -46,6 +46,8 @@ pub enum Bug {
     NamedBeforeFilled,
     /// 10: a copy is removed though the named ones may lack what it holds.
     LeavesUnasked,
+    /// 10: a standby says that it lacks nothing of the manifest.
+    ManifestUnread,
 }
 
 #[cfg(feature = "enabled")]

@@ -15,6 +15,8 @@ mod control;
 mod folders;
 pub mod http;
 mod key;
+mod lack;
+mod left;
 mod machine;
 mod orders;
 mod overview;
@@ -29,6 +31,7 @@ mod view;
 
 pub use control::Control;
 pub use folders::{CONFIG, areas_in, configs_at};
+pub use lack::{Holding, Lack, Remedy};
 pub use machine::{Membership, Options, Seat, run};
 pub use orders::{Duty, Order, Orders};
 pub use overview::{AreaState, MachineState, Overview};

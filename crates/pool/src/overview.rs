@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::{Duty, Order, View};
+use crate::{Duty, Order, Remedy, View};
 
 #[derive(Serialize)]
 pub struct Overview {
@@ -99,6 +99,12 @@ impl AreaState {
             Some((_, standing)) => standing.trouble.clone(),
             None => away.or(live().find_map(|it| it.1.standing.as_ref()?.trouble.clone())),
         };
+        let stays = live().find_map(|(name, it)| {
+            let lack = it.standing.as_ref()?.lack.as_ref()?;
+            let is_former = homes.is_some_and(|it| !it.has(name));
+            (is_former && lack.remedy == Remedy::Person)
+                .then(|| format!("its old copy on {name} stays, since {}", lack.text))
+        });
         let state = match view.orders.of_area(area) {
             Order::Stop => "stopped",
             Order::Retire => "retired",
@@ -118,7 +124,8 @@ impl AreaState {
             trouble: obstacle
                 .map(|it| format!("it has yet to move: {it}"))
                 .or(trouble)
-                .or(failure),
+                .or(failure)
+                .or(stays),
         }
     }
 }

@@ -23,24 +23,31 @@ const INCOMING: &str = "incoming";
 const MOST_BYTES: u64 = 512 << 20;
 
 /// The part of `path` within `folder`, if it doesn't lead out.
-fn inside<'a>(folder: &Path, path: &'a Path) -> Option<&'a Path> {
+pub(crate) fn inside<'a>(folder: &Path, path: &'a Path) -> Option<&'a Path> {
     let is_plain = |it: &&Path| it.components().all(|it| it != Component::ParentDir);
     path.strip_prefix(folder).ok().filter(is_plain)
 }
 
-/// All that a standby needs: the config and the keys. The active copy brings the rest.
+/// All that a standby needs: the config, the files that it names and the keys. The active copy brings the rest.
 pub fn of_standby(area: &Path) -> Result<Vec<u8>> {
-    let keys = read_config(area)?.registry.identity.0;
-    let place = inside(area, &keys);
+    let config = read_config(area)?;
+    let keys = &config.registry.identity.0;
+    let place = inside(area, keys);
     let place = place.context("its keys must be in its own folder, to go to another machine")?;
     let mut parcel = tar::Builder::new(Vec::new());
     if place.components().any(|it| it != Component::CurDir) {
-        parcel.append_dir(place, &keys)?;
+        parcel.append_dir(place, keys)?;
     }
     for file in keys.read_dir()? {
         let file = file?;
         if file.path().is_file() {
             parcel.append_path_with_name(file.path(), place.join(file.file_name()))?;
+        }
+    }
+    for file in config.named_files().map(|it| area.join(it)) {
+        if let Some(place) = inside(area, &file) {
+            let packed = parcel.append_path_with_name(&file, place);
+            packed.with_context(|| file.display().to_string())?;
         }
     }
     parcel.append_path_with_name(area.join(CONFIG), CONFIG)?;
@@ -155,7 +162,7 @@ pub fn just_retired(top: &Path, area: &str) -> Option<PathBuf> {
 
 pub fn prune(top: &Path) {
     for (_, folder) in shelved(top, LEFT).filter(|it| it.0 > LEFT_FOR) {
-        fs::remove_dir_all(folder).ok();
+        crate::left::clear(&folder).ok();
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use station::state::Homes;
 
-use crate::{Orders, Speed};
+use crate::{Lack, Orders, Speed};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Standing {
@@ -14,8 +14,10 @@ pub struct Standing {
     pub homes: Option<Homes>,
     /// Whether the registry has noted its own homes, so that it may change them.
     pub is_in_charge: bool,
-    /// Whether it keeps its standby up to date.
+    /// Whether its named standby lacks nothing.
     pub is_in_step: bool,
+    /// What that lacks, or the machine that is to replace it. Of a copy that is not named: why it stays.
+    pub lack: Option<Lack>,
     pub has_summary: bool,
     pub trouble: Option<String>,
     /// The processor time that a whole new summary takes it, once it has made one.

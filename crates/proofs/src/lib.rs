@@ -2,5 +2,6 @@
 //! named in its [`archive`], and copies of those in an object store ([`uploader`]).
 
 pub mod archive;
+pub mod pages;
 pub mod store;
 pub mod uploader;

@@ -33,7 +33,7 @@ pub fn proof_path(cycle: u64, summary: Digest) -> String {
 }
 
 /// The cycle and the digest that name one of its files or their drafts. Other files are not its own.
-fn parse_name(name: &str) -> Option<(u64, Digest)> {
+pub fn parse_name(name: &str) -> Option<(u64, Digest)> {
     let (cycle, digest) = name.trim_end_matches(".draft").split_once('-')?;
     Some((cycle.parse().ok()?, digest.parse().ok()?))
 }

@@ -3,7 +3,43 @@
 use bytes::Bytes;
 use flexgate_protocol::pair::{LOCAL, Link, Listener};
 use flexgate_protocol::pki::{self, Authority, Successor};
-use flexgate_protocol::{Caller, Credentials, Transport};
+use flexgate_protocol::{Caller, Connection, Credentials, Transport};
+
+fn link_of(keys: &Credentials, rehearsal: bool) -> Link {
+    let registry = Connection {
+        replicas: Vec::new(),
+        identity: keys.clone(),
+        history: None,
+        sync_history: false,
+        rehearsal,
+    };
+    Link::new(&registry).unwrap()
+}
+
+#[tokio::test]
+async fn a_copy_of_any_name_is_reached_but_only_from_its_own_kind_of_cluster() {
+    let top = tempfile::tempdir().unwrap();
+    let authority = Authority::create(&top.path().join("ca")).unwrap();
+    let keys = authority.issue(&"area:Süd".parse().unwrap(), &top.path().join("keys"));
+    let keys = keys.unwrap();
+    let [inner, outer] =
+        ["inner", "outer"].map(|it| format!("{LOCAL}{}/{it}", top.path().display()));
+    for is_rehearsal in [false, true] {
+        let [own, other] = [is_rehearsal, !is_rehearsal].map(|it| link_of(&keys, it));
+        let listener = Listener::bind(&inner).await.unwrap();
+        let relay = Listener::bind(&outer).await.unwrap();
+        let calls = async {
+            own.call(&outer, "lane", Bytes::new()).await.unwrap();
+            let refusal = other.call(&outer, "lane", Bytes::new()).await.unwrap_err();
+            assert!(refusal.to_string().contains("rehearsal"), "{refusal}");
+        };
+        tokio::select! {
+            never = own.serve(&listener, std::future::ready) => match never {},
+            never = relay.relay(|it| (it == "Süd").then(|| inner.clone())) => match never {},
+            () = calls => {}
+        }
+    }
+}
 
 #[tokio::test]
 async fn only_a_holder_of_the_same_certificate_is_answered() {
@@ -12,7 +48,7 @@ async fn only_a_holder_of_the_same_certificate_is_answered() {
     let link = |identity: &str, folder| {
         let keys = top.path().join(folder);
         authority.issue(&identity.parse().unwrap(), &keys).unwrap();
-        Link::new(&Credentials(keys)).unwrap()
+        link_of(&Credentials(keys), false)
     };
     let own = link("area:a", "own");
     let [inner, outer] =
@@ -68,11 +104,11 @@ async fn a_renewed_copy_is_answered_but_not_whoever_a_replica_calls_one() {
 
     let address = format!("{LOCAL}{}/socket", top.path().display());
     let (own, listener) = (
-        Link::new(&keys).unwrap(),
+        link_of(&keys, false),
         Listener::bind(&address).await.unwrap(),
     );
     let is_answered = async |keys| {
-        let link = Link::new(keys).unwrap();
+        let link = link_of(keys, false);
         link.call(&address, "lane", Bytes::new()).await.is_ok()
     };
     tokio::select! {
@@ -96,7 +132,7 @@ async fn a_first_key_lets_no_one_in_once_its_certificate_has_ended() {
     pki::accept(&keys, &authority.sign(&request, &area, life).unwrap()).unwrap();
     let address = format!("{LOCAL}{}/socket", top.path().display());
     let (link, listener) = (
-        Link::new(&keys).unwrap(),
+        link_of(&keys, false),
         Listener::bind(&address).await.unwrap(),
     );
     tokio::time::sleep(2 * life).await;

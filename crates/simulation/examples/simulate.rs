@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use clap::Parser;
 use flexgate_simulation::{
-    Verdict, simulate, simulate_bad_input, simulate_deliveries, simulate_documents, simulate_grey,
-    simulate_horizon, simulate_hung, simulate_moves, simulate_orders, simulate_pair,
-    simulate_pieces, simulate_plant, simulate_rough,
+    Verdict, Withheld, simulate, simulate_bad_input, simulate_deliveries, simulate_documents,
+    simulate_grey, simulate_horizon, simulate_hung, simulate_lack, simulate_moves, simulate_orders,
+    simulate_pair, simulate_pieces, simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
@@ -54,6 +54,9 @@ struct Args {
     /// Move a real station between three machines instead
     #[arg(long, conflicts_with_all = ["bad_input", "orders", "deliveries", "plant", "horizon", "documents", "pieces", "grey"])]
     moves: bool,
+    /// With --moves: withhold one kind of thing from a copy instead, by the seed
+    #[arg(long, requires = "moves")]
+    lacks: bool,
 }
 
 fn main() -> ExitCode {
@@ -72,10 +75,12 @@ fn main() -> ExitCode {
         pieces,
         grey,
         moves,
+        lacks,
     } = Args::parse();
     let simulate = match (bad_input, orders) {
         (true, _) => simulate_bad_input,
         (_, true) => simulate_orders,
+        _ if lacks => |seed| simulate_lack(seed / 7, Withheld::ALL[seed as usize % 7]),
         _ if moves => |seed| simulate_moves(seed).0,
         _ if grey => simulate_grey,
         _ if deliveries => simulate_deliveries,

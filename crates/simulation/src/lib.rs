@@ -26,8 +26,8 @@ use std::time::Duration;
 use rand::Rng;
 
 pub use plant::{
-    simulate_documents, simulate_hung, simulate_moves, simulate_pair, simulate_plant,
-    simulate_rough, simulate_stale_return,
+    Withheld, simulate_documents, simulate_hung, simulate_lack, simulate_moves, simulate_pair,
+    simulate_plant, simulate_rough, simulate_stale_return,
 };
 pub use verdict::Verdict;
 pub use world::{Limp, Loss, World};

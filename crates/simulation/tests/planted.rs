@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use flexgate_simulation::{
-    Loss, Verdict, World, simulate, simulate_deliveries, simulate_documents, simulate_moves,
-    simulate_pieces, simulate_stale_return,
+    Loss, Verdict, Withheld, World, simulate, simulate_deliveries, simulate_documents,
+    simulate_lack, simulate_moves, simulate_pieces, simulate_stale_return,
 };
 use objects::Condition;
 use planted::Bug;
@@ -116,6 +116,29 @@ fn each_breach_of_the_rules_for_moves_is_caught() {
         let mut failures = (0..8).flat_map(|seed| simulate_moves(seed).0.failures);
         assert!(failures.any(|it| it.contains(" got 20")), "{bug:?}");
         planted::plant(None);
+    });
+}
+
+#[test]
+fn each_unheeded_lack_is_caught_on_every_seed() {
+    let bugs = [
+        (Bug::ManifestUnread, Withheld::Stray, "a standby counts"),
+        (Bug::ManifestUnread, Withheld::Config, "a standby counts"),
+        (Bug::ManifestUnread, Withheld::Room, "a standby counts"),
+        (
+            Bug::UnnamedCopyClaims,
+            Withheld::Folder,
+            "a replaced machine",
+        ),
+    ];
+    bugs.into_par_iter().for_each(|(bug, withheld, sign)| {
+        planted::plant(Some(bug));
+        let runs = [0, 1, 2].map(|seed| simulate_lack(seed, withheld).failures);
+        planted::plant(None);
+        for failures in runs {
+            let is_caught = failures.iter().any(|it| it.contains(sign));
+            assert!(is_caught, "{withheld:?}: {failures:?}");
+        }
     });
 }
 

@@ -1,8 +1,8 @@
 //! Random runs: the shipping code keeps every promise.
 
 use flexgate_simulation::{
-    simulate, simulate_bad_input, simulate_deliveries, simulate_documents, simulate_grey,
-    simulate_horizon, simulate_hung, simulate_moves, simulate_orders, simulate_pair,
+    Withheld, simulate, simulate_bad_input, simulate_deliveries, simulate_documents, simulate_grey,
+    simulate_horizon, simulate_hung, simulate_lack, simulate_moves, simulate_orders, simulate_pair,
     simulate_pieces, simulate_plant, simulate_rough,
 };
 use rayon::prelude::*;
@@ -118,6 +118,16 @@ fn an_area_that_moves_between_failing_machines_keeps_its_promises() {
         removed > 12 * 2 && accepted > 12 * 5,
         "{removed} {accepted}"
     );
+}
+
+#[test]
+fn whatever_a_copy_lacks_is_told_and_never_lost() {
+    let runs = Withheld::ALL.map(|withheld| (0..6).map(move |seed| (withheld, seed)));
+    let runs = Vec::from_iter(runs.into_iter().flatten());
+    runs.into_par_iter().for_each(|(withheld, seed)| {
+        let verdict = simulate_lack(seed, withheld);
+        assert!(verdict.is_clean(), "{withheld:?}, seed {seed}: {verdict}");
+    });
 }
 
 #[test]

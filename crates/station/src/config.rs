@@ -110,6 +110,12 @@ impl Config {
         Ok(claim)
     }
 
+    /// The files that a process needs besides this one, its keys and its inputs.
+    pub fn named_files(&self) -> impl Iterator<Item = &Path> {
+        let files = (self.archive_store.iter()).flat_map(|it| [&it.credentials, &it.authority]);
+        files.filter_map(|it| it.as_deref())
+    }
+
     pub fn upload_settings(&self) -> uploader::Settings<'_> {
         uploader::Settings {
             archive: self.archive.as_deref(),

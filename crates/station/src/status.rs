@@ -15,6 +15,8 @@ use summary::Digest;
 pub const OUTPUTS: &str = "outputs";
 /// The fault of an area that nothing can reach, since its machine's process has hung.
 pub const MACHINE: &str = "machine";
+/// The fault of the store that gets a copy of the archive.
+pub const STORE: &str = "store";
 /// Listed with the refused files while the registry refuses the newest reading.
 pub const FALLBACK: &str = "fallback";
 /// What an operator must change after an upgrade.
@@ -217,6 +219,12 @@ impl Status {
         let first = self.unsaved.get(OUTPUTS).or(self.unsaved.values().next());
         self.fault = first.cloned();
         before != cause
+    }
+
+    /// Why its own disks can't be written. Both copies of an area have one store.
+    pub fn disk_fault(&self) -> Option<String> {
+        let own = self.unsaved.iter().find(|it| *it.0 != STORE);
+        own.map(|it| it.1.clone())
     }
 
     pub fn cannot_save(&self, what: &str) -> bool {

@@ -62,14 +62,15 @@ def check():
     x.links.set([("m1", "m2"), ("m2", "m1")], rate=size / 60)
     x.start("m2")
     x.STEP_S = 90
-    x.expect("a standby", lambda: own("m2").get("has_standby"))
+    x.expect("a standby", lambda: own("m2").get("standby") == "m2")
     if all((archive("m2") / it).exists() for it in names):
         raise Stuck("the archive has crossed already")
     if not CONTROL:
         x.stop("m1")
         x.expect("the takeover", lambda: own("m2").get("active") == "m2")
         x.start("m1")
-        x.expect("a standby", lambda: own("m2").get("has_standby") and own("m2")["has_summary"])
+        is_back = lambda: x.state_of("m2")["machines"]["m1"]["up"] and own("m2")["standby"] == "m1"
+        x.expect("a standby", lambda: is_back() and own("m2")["has_summary"])
     say(x.pool("m2", "status").stdout)
     # A command that waits for the archive gets a fast link.
     threading.Timer(10, x.links.heal).start()

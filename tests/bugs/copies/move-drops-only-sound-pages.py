@@ -6,6 +6,7 @@ able to prove the cycle again. The control damages nothing.
 """
 
 import time
+from itertools import product
 
 from harness import CONTROL, TOP, Stuck, main, until
 from harness.pooled import homes, running
@@ -22,15 +23,20 @@ def check():
     # Later cycles no longer use those pages.
     forecast = pool.dated(pool.fleet / "areas" / AREA / "profiles.csv")
     device = (pool.fleet / "areas" / AREA / "devices.csv").read_text().splitlines()[1].split(",")[0]
-    pages = max(proof(active).parent.glob("pages/*"), key=lambda it: it.stat().st_size)
+    packs = sorted(proof(active).parent.glob("pages/*"), key=lambda it: -it.stat().st_size)
     pool.post(pool.pack({AREA: {"outages.csv": f"id\n{device}\n", "profiles.csv": forecast}}))
     time.sleep(2)
     pool.cycle_passes()
     time.sleep(3)
-    if not CONTROL:
-        rotten = bytearray(pages.read_bytes())
-        rotten[1000] ^= 0xFF
+    # A file may also have pages that no proof uses, such as a coarse summary's.
+    for pages, tenth in [] if CONTROL else product(packs, range(10)):
+        sound = pages.read_bytes()
+        rotten = bytearray(sound)
+        rotten[(1000 + len(sound) * tenth // 10) % len(sound)] ^= 0xFF
         pages.write_bytes(rotten)
+        if not is_sound(active):
+            break
+        pages.write_bytes(sound)
     before = {it: is_sound(it) for it in (active, standby)}
     if before != {active: CONTROL, standby: True}:
         raise Stuck(f"the proof is sound at {before}")

@@ -42,10 +42,17 @@ def check():
     if second[0] not in (200, 202):
         return True, f"the later list got {second[0]}, so its feed sends it again"
     pool.expect("a standby", lambda: pool.state_of("m2")["areas"][AREA]["has_standby"])
-    holds = until(lambda: broken in in_force(pool, "m2", AREA, "outages.csv"), 20, 1)
+    stands = lambda: broken in in_force(pool, "m2", AREA, "outages.csv")
+    # Nothing can order the two lists, so the area may also hold, if it names the file.
+    alarm = lambda: pool.state_of("m2")["areas"][AREA]["trouble"] or ""
+    is_held = lambda: not CONTROL and not follower.rows[AREA] and "outages.csv" in alarm()
+    holds = until(lambda: is_held() or stands(), 20, 1)
+    if is_held():
+        put(pool, "m2", AREA, "outages.csv", f"id\n{broken}\n")
+        holds = until(lambda: stands() and "outages.csv" not in alarm(), 20, 1)
     power = [it["p_mw"] for it in follower.rows[AREA] if it["id"] == broken]
     return bool(holds), (
-        f"/health was {healths}. The lists got {first[0]} and {second[0]}. The later is in force: {bool(holds)}. "
+        f"/health was {healths}. The lists got {first[0]} and {second[0]}. The later is in force, or the area holds: {bool(holds)}. "
         f"{broken}, which is out, has the outputs {power}. "
         f"The area's trouble is {pool.state_of('m2')['areas'][AREA]['trouble']!r}"
     )

@@ -39,6 +39,7 @@ impl StationRunner {
             never = self.keep_readings_saved() => never,
             never = self.keep_shipping() => never,
             never = self.keep_names_right(client) => never,
+            never = self.keep_proofs_settled(client) => never,
             never = self.watch_proofs() => never,
             never = self.watch_certificate() => never,
             never = self.write_status() => never,

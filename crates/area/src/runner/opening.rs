@@ -119,7 +119,10 @@ impl StationRunner {
         );
         let start = found.start;
         lock(&solver.quota_budget).resume(start.record.quota);
-        let place = (around.seat.clone()).map(|it| Place::open(it, &*around.disk));
+        let moment = format!("{} {:?}", around.boot, (around.clocks)().steady);
+        let fresh = summary::Digest::of(moment.as_bytes()).0;
+        let fresh = u64::from_le_bytes(*fresh.first_chunk().expect("it is longer"));
+        let place = (around.seat.clone()).map(|it| Place::open(it, &*around.disk, fresh));
         let pair = |other| Pair::new(other, place, &start.record).into();
         let pair = around.other.clone().map(pair);
         let state = State::new(config, start, (around.clocks)());

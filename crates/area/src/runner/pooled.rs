@@ -2,25 +2,20 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use pool::{Outputs, Standing};
+use station::outputs;
 use station::state::State;
 use station::status::STANDBY;
-use station::{Status, outputs};
 use tokio::sync::watch;
 
-use super::pair::{LACKS, Pair, Place, Whereabouts};
+use super::pair::{Counting, Pair, Place, Whereabouts};
 use super::{StationRunner, lock};
 
-fn without_standby(status: &Status) -> Status {
-    let mut status = status.clone();
-    let lack = status.warnings.get(STANDBY);
-    if status.waiting.is_some() || lack.is_some_and(|it| it.contains(LACKS)) {
-        status.warnings.remove(STANDBY);
-    }
-    status
-}
+/// How long something may be on its way to a standby that counts as up to date.
+const IN_TRANSIT: Duration = Duration::from_secs(5);
 
 impl StationRunner {
     pub(super) fn pool_place(&self) -> Option<&Place> {
@@ -69,13 +64,20 @@ impl StationRunner {
         let (status, own) = (self.status.borrow(), self.pool_place().map(Place::now));
         let own = own.unwrap_or_default();
         let claimed = self.claimed.borrow().filter(|_| status.waiting.is_none());
+        let pair = self.pair.as_deref();
+        let ships = pair.filter(|it| it.has_standby_to_keep());
+        let lack = ships.and_then(|it| it.lack(Counting::AlsoLasting(IN_TRANSIT)));
+        let mut shown = status.clone();
+        shown.warnings.remove(STANDBY);
+        let help = ships.and_then(Pair::alarm_in_pool);
+        shown.warnings.extend(help.map(|it| (STANDBY.into(), it)));
         Standing {
             incarnation: claimed.or(status.incarnation),
             is_in_charge: own.proposed.is_some() && own.is_settled(),
-            is_in_step: self.pair.iter().any(|it| it.is_in_step()),
+            is_in_step: lack.is_none() && ships.is_some_and(|it| !it.is_filling()),
+            lack: lack.or_else(|| lock(&pair?.stays_for).clone()),
             has_summary: status.saved.is_some(),
-            // The pool sees for itself which areas lack a standby, and that one lost machine is the cause.
-            trouble: without_standby(&status).trouble(),
+            trouble: shown.trouble(),
             cost_s: lock(&self.solver.cost).map(|it| it.as_secs_f64()),
             has_left: own.has_left,
             homes: own.homes,

@@ -19,9 +19,12 @@ impl Inlet {
         if let Answer::Conflict(cause) = answer {
             let standing = self.kept.holdings().standing(file).unwrap_or_default();
             let above = Name::new(file, standing.max(self.role.standing(file)).max(*revision));
-            let cause = cause.clone();
-            (self.conflicts)
-                .send_modify(|it| _ = it.insert(file.clone(), Conflict { above, cause }));
+            let conflict = Conflict {
+                above,
+                holds: false,
+                cause: cause.clone(),
+            };
+            (self.conflicts).send_modify(|it| _ = it.insert(file.clone(), conflict));
         }
         self.show_conflicts();
     }

@@ -28,6 +28,8 @@ const READINGS_TIME: Duration = Duration::from_millis(500);
 /// What is remembered from one look to the next. None of it is needed after a restart.
 #[derive(Default)]
 pub(super) struct Folder {
+    /// Whether the last look found a file that may yet become a stray.
+    pub has_early: bool,
     /// `None` before the first look.
     mended: Option<Instant>,
     /// When the last look that took every document began.

@@ -118,12 +118,14 @@ impl Inlet {
             .filter(is_litter)
             .map(|it| it.0.clone())
             .collect();
+        folder.has_early = false;
         let (mut strays, mut copies) = (Vec::new(), Vec::new());
         for (entry, seen) in seen.iter().filter(|it| !litter.contains(it.0)) {
             match judge(entry, &meant[entry], seen, causes.get(entry), &holdings) {
                 Verdict::Stray(stray) => strays.push(stray),
                 Verdict::Copy(digest) => copies.push((entry.clone(), digest)),
                 Verdict::Harmless => {}
+                Verdict::Early => folder.has_early = true,
             }
         }
         for (entry, cause) in &folder.unreadable {
@@ -155,6 +157,12 @@ impl Inlet {
             offload(self.kept.disk(), remove).await?;
         }
         Ok(())
+    }
+
+    /// Whether a file lies in the folder that is neither kept nor yet known to be a stray.
+    pub async fn has_undecided(&self) -> bool {
+        self.look().await;
+        self.folder.lock().await.has_early
     }
 
     /// If the folder would ignore a file of this name, what a sender of it alone would be told.
@@ -193,6 +201,8 @@ enum Verdict {
     /// It only repeats what is kept, so it can go.
     Copy(Digest),
     Harmless,
+    /// It may be on its way.
+    Early,
 }
 
 fn judge(entry: &str, file: &str, seen: &Seen, cause: Option<&String>, held: &Holdings) -> Verdict {
@@ -220,7 +230,7 @@ fn judge(entry: &str, file: &str, seen: &Seen, cause: Option<&String>, held: &Ho
         };
     }
     let cause = match (cause, &name) {
-        _ if !is_due => return Verdict::Harmless,
+        _ if !is_due => return Verdict::Early,
         (Some(cause), _) => cause.clone(),
         _ if entry == file => plain_cause(file),
         (_, Some(name)) if name.file == file => format!(

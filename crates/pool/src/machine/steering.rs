@@ -14,7 +14,7 @@ use tokio::time::{Instant, interval, timeout};
 
 use super::Machine;
 use crate::placement::Layout;
-use crate::{Duty, Order, Standing, View, http, parcel, routes};
+use crate::{Duty, Order, Remedy, Standing, View, http, parcel, routes};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Of each kind of step, so that handovers that wait for a gate hold up no new standby. After a
@@ -131,7 +131,8 @@ impl Memory {
 
     fn note(&mut self, standing: &Standing) {
         let standby = standing.homes.as_ref().and_then(|it| it.standby.clone());
-        if standby != self.standby || standing.is_in_step {
+        let is_blameless = (standing.lack.iter()).any(|it| it.remedy != Remedy::AnotherStandby);
+        if standby != self.standby || standing.is_in_step || is_blameless {
             (self.standby, self.in_step_at) = (standby, Instant::now());
         }
     }

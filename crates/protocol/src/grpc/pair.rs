@@ -34,7 +34,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use super::renewed::CallerVerifier;
 pub use super::tls::provider;
 use super::tls::{Keys, Reloading};
-use crate::{Caller, Credentials, Error, Transport, pki};
+use crate::{Caller, Connection, Credentials, Error, Transport, pki};
 
 const PROTOCOL: &[u8] = b"flexgate-pair-5";
 /// A connection under this name carries at most an identity file, for a copy that couldn't renew.
@@ -46,7 +46,7 @@ const PIECE_BYTES: usize = 64 << 10;
 const MOST_BYTES: usize = 1 << 30;
 /// How long a handshake, a piece or an answer may take.
 const SILENCE: Duration = Duration::from_secs(30);
-/// Each area may have five, and more for gateways.
+/// Each area may have six, and more for gateways.
 const MOST_CONNECTIONS: usize = 4000;
 
 pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -61,6 +61,8 @@ const OTHER_KEYS: &str = "the two copies have different certificates";
 /// One copy's end. Each method has a connection of its own, so that a large call holds up no small one.
 pub struct Link {
     area: String,
+    /// A rehearsal's folders are copies of the live ones, with the same keys and the same peers.
+    is_rehearsal: bool,
     credentials: Credentials,
     tls: Reloading<Settings>,
     resolve: Resolve,
@@ -74,8 +76,10 @@ struct Idle {
 }
 
 impl Link {
-    pub fn new(credentials: &Credentials) -> Result<Self> {
+    pub fn new(registry: &Connection) -> Result<Self> {
+        let credentials = &registry.identity;
         Ok(Self {
+            is_rehearsal: registry.rehearsal,
             area: credentials.holder()?.identity.name,
             credentials: credentials.clone(),
             tls: Reloading::new(credentials, settings)?,
@@ -112,7 +116,7 @@ impl Link {
             let stream = limited(tls.1.accept(stream)).await?;
             let [theirs, own] = passwords(tls.2, stream.get_ref().1)?;
             let is_for_keys = stream.get_ref().1.alpn_protocol() == Some(KEYS_PROTOCOL);
-            let mut stream = greet(Box::new(stream), own, theirs).await?;
+            let mut stream = self.greet(Box::new(stream), own, theirs).await?;
             if is_for_keys {
                 return self.take_keys(receive(&mut stream).await?).await;
             }
@@ -153,10 +157,20 @@ impl Link {
         // That is after it was due to renew, and before anyone is warned.
         if other.left_at(crate::clock::now()) < other.life() / 3 && other.expires < holder.expires {
             let [own, theirs] = passwords(tls.2, stream.get_ref().1)?;
-            let mut stream = greet(Box::new(stream), own, theirs).await?;
+            let mut stream = self.greet(Box::new(stream), own, theirs).await?;
             send(&mut stream, identity.as_bytes()).await?;
         }
         Ok(())
+    }
+
+    async fn greet(&self, mut stream: Stream, own: Digest, theirs: Digest) -> Result<Stream> {
+        let (mut given, kind) = ([0; 33], u8::from(self.is_rehearsal));
+        limited(stream.write_all(&[&own.0[..], &[kind]].concat())).await?;
+        limited(stream.flush()).await?;
+        limited(stream.read_exact(&mut given)).await?;
+        ensure!(given[..32] == theirs.0, OTHER_KEYS);
+        ensure!(given[32] == kind, "one of the two is a rehearsal's");
+        Ok(stream)
     }
 
     async fn take_keys(&self, identity: Bytes) -> Result<()> {
@@ -178,7 +192,7 @@ impl Link {
                 let stream = self.dial(address).await?;
                 let stream = limited(tls.0.connect("pair".try_into()?, stream)).await?;
                 let [own, theirs] = passwords(tls.2, stream.get_ref().1)?;
-                greet(Box::new(stream), own, theirs).await?
+                self.greet(Box::new(stream), own, theirs).await?
             }
         };
         send(&mut stream, request).await?;
@@ -291,11 +305,11 @@ async fn connect_locally(path: &str) -> io::Result<UnixStream> {
 
 pub async fn read_name(stream: &mut Stream) -> Result<String> {
     let read = async {
-        let mut name = String::new();
+        let mut name = Vec::new();
         while name.len() < 256 {
             match stream.read_u8().await? {
-                b'\n' => return Ok(name),
-                byte => name.push(byte.into()),
+                b'\n' => return Ok(String::from_utf8(name)?),
+                byte => name.push(byte),
             }
         }
         bail!("it names no area")
@@ -336,15 +350,6 @@ async fn receive(stream: &mut Stream) -> Result<Bytes> {
 fn passwords<T>(secret: Digest, connection: &ConnectionCommon<T>) -> Result<[Digest; 2]> {
     let unique = connection.export_keying_material([0; 32], PROTOCOL, None)?;
     Ok([0, 1].map(|end| Digest::of([secret.0, unique, [end; 32]].as_flattened())))
-}
-
-async fn greet(mut stream: Stream, own: Digest, theirs: Digest) -> Result<Stream> {
-    let mut given = [0; 32];
-    limited(stream.write_all(&own.0)).await?;
-    limited(stream.flush()).await?;
-    limited(stream.read_exact(&mut given)).await?;
-    ensure!(given == theirs.0, OTHER_KEYS);
-    Ok(stream)
 }
 
 fn settings(keys: Keys) -> Result<Settings> {

@@ -63,11 +63,15 @@ impl Host {
         }
     }
 
-    /// The same machine, with a tie in its config.
-    pub fn with_tie(&self, tie: agent::Tie) -> Self {
+    /// The same machine, with another config.
+    pub fn with(&self, change: impl FnOnce(&mut Config)) -> Self {
         let mut host = self.clone();
-        Arc::make_mut(&mut host.config).ties.push(tie);
+        change(Arc::make_mut(&mut host.config));
         host
+    }
+
+    pub fn archive(&self) -> Option<&std::path::Path> {
+        self.config.archive.as_deref()
     }
 
     pub fn machine(&self) -> MutexGuard<'_, Machine> {

@@ -26,7 +26,7 @@ use rand::Rng;
 pub use deliveries::simulate_documents;
 use feeder::{Feeder, start_of};
 pub use host::Host;
-pub use moves::{simulate_moves, simulate_stale_return};
+pub use moves::{Withheld, simulate_lack, simulate_moves, simulate_stale_return};
 
 use crate::world::{AREAS, replica_name};
 use crate::{Loss, Verdict, World};
@@ -181,6 +181,12 @@ impl Run {
         run.forecast(0);
         run.read();
         run
+    }
+
+    /// For its next start.
+    fn configure(&mut self, copy: usize, change: impl FnOnce(&mut station::Config)) {
+        self.hosts[copy] = self.hosts[copy].with(change);
+        self.world.sites[COPIES[copy]].plant().host = Some(self.hosts[copy].clone());
     }
 
     fn deliver(&self, name: &str, text: &str) {

@@ -16,12 +16,12 @@ const NEIGHBOUR: &str = "a1";
 
 impl Run {
     pub(super) fn add_equipment(&mut self) {
-        for (host, name) in self.hosts.iter_mut().zip(COPIES) {
-            *host = host.with_tie(agent::Tie {
+        for copy in 0..self.hosts.len() {
+            let tie = agent::Tie {
                 tie: TIE.into(),
                 branch: 2.into(),
-            });
-            self.world.sites[name].plant().host = Some(host.clone());
+            };
+            self.configure(copy, |it| it.ties.push(tie));
         }
         self.feeder.extras = Some(Extras::default());
         self.deliver("network.m", feeder::NETWORK_WITH_TIE);

@@ -1,5 +1,7 @@
 //! Which two of a pool's machines have an area.
 
+use std::collections::BTreeMap;
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -12,13 +14,33 @@ pub struct Homes {
     /// The machine whose copy noted these.
     pub active: String,
     pub standby: Option<String>,
+    /// The id of the copy on each of those, once it is known. A machine may be replaced under its name.
+    pub folders: BTreeMap<String, u64>,
+}
+
+/// As 0.6.0 stored them.
+#[derive(Serialize, Deserialize)]
+pub struct EarlierHomes(u64, String, Option<String>);
+
+impl From<EarlierHomes> for Homes {
+    fn from(EarlierHomes(number, active, standby): EarlierHomes) -> Self {
+        Self {
+            number,
+            active,
+            standby,
+            folders: BTreeMap::new(),
+        }
+    }
 }
 
 impl Homes {
     /// The time only lets these outrank what a restored registry has forgotten.
     pub fn after(last: Option<&Self>, now: Timestamp, active: &str, standby: Option<&str>) -> Self {
         let next = last.map_or(0, |it| it.number + 1);
+        let mut folders = last.map(|it| it.folders.clone()).unwrap_or_default();
+        folders.retain(|it, _| it == active || Some(&**it) == standby);
         Self {
+            folders,
             number: next.max(now.as_millisecond().try_into().unwrap_or(0)),
             active: active.into(),
             standby: standby.map(Into::into),

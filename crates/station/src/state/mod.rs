@@ -44,7 +44,7 @@ use summary::Digest;
 
 pub use contradiction::drift_mva;
 pub use execution::PATIENCE;
-pub use homes::Homes;
+pub use homes::{EarlierHomes, Homes};
 pub use messages::{Command, Event, Job};
 pub use note::{Citation, Note};
 pub use note_check::NoteCitations;

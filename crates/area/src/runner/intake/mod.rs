@@ -127,6 +127,11 @@ impl StationRunner {
         &self.intake.inlet
     }
 
+    /// By file, why what lies in the folder can't be taken.
+    pub(super) fn strays(&self) -> BTreeMap<String, String> {
+        strays(&self.inlet().troubles().borrow(), &self.config)
+    }
+
     /// Only the active copy does. One that is alone needn't wait to hear that it is.
     fn may_judge(&self) -> bool {
         self.pair.is_none() || self.horizon.borrow().is_active
@@ -140,6 +145,8 @@ impl StationRunner {
             strays.extend(first.strays.clone());
         }
         let (holdings, horizon) = (self.kept.holdings(), self.horizon.borrow().clone());
+        let doubts = holdings.conflicts().filter(|it| it.holds);
+        strays.extend(doubts.map(|it| (it.above.file.clone(), it.cause.clone())));
         let unbegun = lock(&self.intake.unbegun).clone();
         let early = lock(&self.intake.early);
         let fault = (early.fault.clone()).or(unbegun.filter(|_| !holdings.has_begun()));

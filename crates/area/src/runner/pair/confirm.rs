@@ -190,7 +190,9 @@ impl Pair {
     /// first. A pool may begin a handover at any time, so there that goes for any standby that keeps up.
     async fn await_sharing(&self, own: &Holdings) {
         let is_handing_over = lock(&self.looked_at).is_some_and(|it| it.elapsed() < RECENT);
-        if is_handing_over || self.place.is_some() && self.is_in_step() {
+        let has_record = lock(&self.shortfall).has_arrived(pool::Holding::Record);
+        let keeps_up = has_record && !self.lacks_update() && !self.is_filling();
+        if is_handing_over || self.place.is_some() && keeps_up {
             let mut heard = self.heard.subscribe();
             let has_all = |it: &Stock| own.documents().all(|own| it.has_had(&own.id));
             _ = timeout(TICK, heard.wait_for(|it| it.iter().all(has_all))).await;

@@ -8,14 +8,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use planted::Bug;
-use station::state::{Homes, State};
+use pool::{Holding, Lack};
+use station::state::State;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::Pair;
-use super::messages::{CopyStatus, FileBatch, RECORD, Request, Role};
+use super::manifest::Gap;
+use super::messages::{CopyStatus, Request, Role};
 use super::place::Place;
+use super::{Counting, Pair};
 use crate::runner::{StationRunner, lock};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -89,28 +91,29 @@ impl StationRunner {
         let of_copy = || format!("the copy on {machine}");
         (keep_trying(PATIENCE, is_waiting).await).with_context(of_copy)?;
         place.change(|it| it.joining = Some((machine.into(), true)));
-        lock(&pair.shipped).clear();
+        *lock(&pair.shortfall) = Default::default();
         if !Bug::NamedBeforeFilled.is_planted() {
             (keep_trying(FILLING, || self.check_filled(pair)).await).with_context(of_copy)?;
         }
         let now = self.horizon.borrow().clock.time(self.now());
-        place.change(|own| {
-            let last = own.proposed.as_ref();
-            own.proposed = last.map(|_| Homes::after(last, now, &place.machine, Some(machine)));
-        });
+        place.name_standby(machine, now);
         await_note(place).await
     }
 
-    async fn check_filled(&self, pair: &Pair) -> Result<()> {
-        for what in [RECORD, FileBatch::Proofs.name()] {
-            let cause = || pair.lag(Duration::ZERO).unwrap_or(what.into());
-            ensure!(lock(&pair.shipped).contains(what), cause());
+    /// The archive follows later, and a file that waits here is no more with the old standby.
+    async fn check_filled(self: &Arc<Self>, pair: &Pair) -> Result<()> {
+        let has_yet_to_come = |it: &Lack| {
+            [Holding::Record, Holding::Proofs].contains(&it.of)
+                && !lock(&pair.shortfall).has_arrived(it.of)
+        };
+        if let Some(lack) = (pair.lacks(Counting::After(Duration::ZERO))).find(has_yet_to_come) {
+            bail!(lack.text);
         }
-        let own = self.kept.holdings();
-        let ids = own.documents().map(|it| it.id.clone());
-        let accepted = ids.filter(|it| own.is_accepted(it)).collect();
-        let has_all: bool = pair.call(Request::Holds(accepted)).await?;
-        ensure!(has_all, "it has yet to sync the documents");
+        let gaps = self.survey(pair).await?;
+        let may_follow = |it: &Gap| [Holding::Proofs, Holding::Strays].contains(&it.of());
+        if let Some(gap) = gaps.iter().find(|it| !may_follow(it)) {
+            bail!("it {}", gap.as_lack().text);
+        }
         pair.call(Request::Readings(self.meter_log.history())).await
     }
 }

@@ -1,33 +1,28 @@
 //! A copy that the registry doesn't name passes on what it holds, and then lets its machine remove it.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use agent::MeterHistory;
 use anyhow::{Context, Result, ensure};
-use documents::Id;
+use documents::Holdings;
 use planted::Bug;
-use proofs::archive;
-use serde::{Deserialize, Serialize};
-use summary::Digest;
+use pool::Lack;
 use tokio::time::sleep;
 
+use super::Pair;
+use super::manifest::{Gap, Manifest};
 use super::messages::{Origin, Request, Role};
 use super::place::Place;
-use super::{Pair, first};
-use crate::runner::StationRunner;
+use crate::runner::{StationRunner, lock};
 
 const TRY_EVERY: Duration = Duration::from_secs(2);
 
-/// What a leaving copy holds, besides its meter's readings.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Legacy {
-    documents: Vec<Id>,
-    proofs: BTreeSet<Digest>,
-}
+/// What the next named copy must have, or else one thing that this one lacks.
+pub type Relief = Result<Manifest, Gap>;
 
 impl StationRunner {
     pub(super) async fn leave_when_unnamed(self: &Arc<Self>, pair: &Pair) -> Infallible {
@@ -37,12 +32,17 @@ impl StationRunner {
         let mut changes = place.whereabouts.subscribe();
         loop {
             while place.is_named() {
+                lock(&pair.stays_for).take();
                 _ = changes.changed().await;
             }
+            pair.settling_due.notify_one();
             sleep(TRY_EVERY).await;
             match self.leave(pair, place).await {
                 Ok(_closed) => return pending().await,
-                Err(error) => tracing::debug!("this copy stays for now: {error:#}"),
+                Err(error) => {
+                    tracing::debug!("this copy stays for now: {error:#}");
+                    *lock(&pair.stays_for) = error.downcast().ok();
+                }
             }
         }
     }
@@ -72,6 +72,7 @@ impl StationRunner {
     pub(crate) async fn pass_all_to(self: &Arc<Self>, machine: &str) -> Result<()> {
         let pair = self.pooled()?.0;
         pair.check_waiting()?;
+        pair.settling_due.notify_one();
         self.pass_on(pair, &[machine]).await.map(drop)
     }
 
@@ -80,17 +81,23 @@ impl StationRunner {
         self: &Arc<Self>,
         pair: &Pair,
         machines: &[&str],
-    ) -> Result<(Arc<documents::Holdings>, agent::MeterHistory)> {
+    ) -> Result<(Arc<Holdings>, MeterHistory)> {
+        let is_early = self.inlet().has_undecided().await;
+        ensure!(!is_early, "a file in its input folder has no marker yet");
         self.share(pair).await?;
+        // The others would ask the machine that has its name for what only this one has.
+        let is_replaced = pair.place.iter().any(Place::is_replaced);
+        ensure!(!is_replaced, "another machine has its name");
         let (holdings, readings) = (self.kept.holdings(), self.meter_log.history());
-        let ids = holdings.documents().map(|it| it.id.clone());
-        let mut legacy = Legacy {
-            // The named copies' first files stand, whatever this one began with.
-            documents: ids.filter(|it| !first::is_first(it)).collect(),
-            proofs: self.blocking(StationRunner::archived).await?,
-        };
+        let (own, held) = (self.pair.clone().context("it has none")?, holdings.clone());
+        let mut legacy = self.blocking(move |it| it.legacy(&own, &held)).await?;
         for machine in machines {
-            legacy = pair.call_at(machine, Request::Relieve(legacy)).await?;
+            let relief: Relief = pair.call_at(machine, Request::Relieve(legacy)).await?;
+            legacy = relief.map_err(|gap| {
+                let lack = gap.as_lack();
+                let text = format!("the copy at {machine} {}", lack.text);
+                Lack { text, ..lack }
+            })?;
         }
         for machine in machines {
             (pair.call_at::<()>(machine, Request::Readings(readings.clone()))).await?;
@@ -98,20 +105,12 @@ impl StationRunner {
         Ok((holdings, readings))
     }
 
-    /// It blocks.
-    fn archived(&self) -> Result<BTreeSet<Digest>> {
-        let Some(folder) = &self.config.archive else {
-            return Ok(BTreeSet::new());
-        };
-        Ok(self.catalogue(folder)?.into_values().collect())
-    }
-
-    /// Fails unless this copy is named and has all of that. Gives what the other named copy must have.
+    /// Fails unless this copy is named.
     pub(super) async fn relieve(
         self: &Arc<Self>,
         origin: &Origin,
-        legacy: Legacy,
-    ) -> Result<Legacy> {
+        mut legacy: Manifest,
+    ) -> Result<Relief> {
         let (pair, place) = self.pooled()?;
         let leaver = origin.machine.as_deref().context("it is in no pool")?;
         let check_unwanted = || {
@@ -125,16 +124,13 @@ impl StationRunner {
                 is_sure && own.homes == origin.homes && place.is_named() && !is_joining,
                 "the area's machines are changing"
             );
-            Ok(is_active)
+            Ok((is_active, homes.number))
         };
-        let is_active = check_unwanted()?;
-        let read = |station: &Self| {
-            let pruned = station.config.archive.as_deref().map(archive::pruned);
-            anyhow::Ok((station.archived()?, pruned.transpose()?.unwrap_or_default()))
-        };
-        let (own, stored) = self.blocking(read).await?;
-        let has_proofs = (legacy.proofs.iter()).all(|it| own.contains(it) || stored.contains(it));
-        if !has_proofs
+        let (is_active, homes) = check_unwanted()?;
+        let theirs = legacy.clone();
+        let read = move |it: &Self| anyhow::Ok((it.gaps_in(&theirs)?, it.pruned()?));
+        let (gaps, stored) = self.blocking(read).await?;
+        if gaps.iter().any(|it| matches!(it, Gap::Archived(_)))
             && is_active
             && let Ok(_names) = pair.names.try_lock()
         {
@@ -144,17 +140,19 @@ impl StationRunner {
                 pair.archive.send_replace(());
             }
         }
-        ensure!(has_proofs, "its archive lacks some proofs");
+        if let Some(gap) = gaps.into_iter().next() {
+            return Ok(Err(gap));
+        }
+        (self.mend_from(pair, (leaver, homes), &legacy.archive)).await?;
         let holdings = self.kept.holdings();
-        let has_documents = legacy.documents.iter().all(|it| holdings.knows(it));
-        ensure!(holdings.has_begun() && has_documents, "it lacks a document");
+        ensure!(holdings.has_begun(), "it has yet to be filled");
         check_unwanted()?;
         // That one may never get a document that has been replaced, or a proof that is in the store.
-        let (spent, mut documents): (Vec<_>, _) =
-            (legacy.documents.into_iter()).partition(|it| holdings.is_retired(it));
-        let successors = spent.iter().flat_map(|it| holdings.of(&it.name.file));
-        documents.extend(successors.map(|it| it.id.clone()));
-        let proofs = &legacy.proofs - &stored;
-        Ok(Legacy { documents, proofs })
+        let spent = (legacy.documents).extract_if(.., |id, _| holdings.is_retired(id));
+        let spent = Vec::from_iter(spent.map(|it| it.0.name.file));
+        let successors = spent.iter().flat_map(|it| holdings.of(it));
+        (legacy.documents).extend(successors.map(|it| (it.id.clone(), false)));
+        legacy.archive = &legacy.archive - &stored;
+        Ok(Ok(legacy))
     }
 }

@@ -15,6 +15,8 @@ use station::record::Entry;
 use station::state::Homes;
 use summary::Digest;
 
+use super::manifest::Manifest;
+
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// Answered with a [`CopyStatus`].
@@ -42,12 +44,14 @@ pub enum Request {
     Describe(std::collections::BTreeSet<Digest>),
     /// Answered with that part of a file.
     Read(Item, std::ops::Range<u64>),
-    /// As [`Request::Has`], of a copy that is not yet named.
-    Holds(Vec<Id>),
+    /// The active copy's manifest. Answered with [`super::manifest::Findings`].
+    Survey(Manifest),
+    /// Answered with the sound pages of that archived proof, but for those at these places.
+    Pages(Digest, proofs::pages::Places),
     /// Answered once they are synced.
     Readings(agent::MeterHistory),
     /// From a copy that would leave. Answered with what it must ask of the other named copy.
-    Relieve(super::leaving::Legacy),
+    Relieve(Manifest),
 }
 
 /// Goes with each request. In a pool, more than two machines may have a copy for a while.
@@ -55,6 +59,8 @@ pub enum Request {
 pub struct Origin {
     pub machine: Option<String>,
     pub homes: Option<Homes>,
+    /// Whether another folder has taken its place under that machine's name.
+    pub is_replaced: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -162,10 +168,17 @@ pub struct Item {
     pub length: u64,
 }
 
-pub const RECORD: &str = "journal and inputs";
+const RECORD: &str = "journal and inputs";
 
 impl FileBatch {
-    pub fn name(self) -> &'static str {
+    pub fn holding(self) -> pool::Holding {
+        match self {
+            Self::Proofs => pool::Holding::Proofs,
+            Self::Archive => pool::Holding::Archive,
+        }
+    }
+
+    fn name(self) -> &'static str {
         match self {
             Self::Proofs => "proofs",
             Self::Archive => "archive",
@@ -204,7 +217,8 @@ impl Remote {
                 (RECORD, it.documents.iter().map(|it| it.bytes.len()).sum())
             }
             Request::Has(_) | Request::Judge(_) => ("answers", 0),
-            Request::Holds(_) | Request::Readings(_) | Request::Relieve(_) => ("moves", 0),
+            Request::Survey(_) => ("surveys", 0),
+            Request::Readings(_) | Request::Relieve(_) | Request::Pages(..) => ("moves", 0),
             Request::Compare(_) | Request::Describe(_) | Request::Read(..) => {
                 (FileBatch::Archive.name(), 0)
             }

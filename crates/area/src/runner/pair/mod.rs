@@ -9,8 +9,11 @@ mod confirm;
 mod first;
 mod handover;
 mod joining;
+mod lacks;
 mod last_summary;
 mod leaving;
+mod manifest;
+mod mending;
 mod messages;
 #[cfg(test)]
 mod model;
@@ -19,9 +22,10 @@ mod place;
 mod proof_files;
 mod receiver;
 mod sender;
+mod settling;
 mod sharing;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -37,10 +41,10 @@ use tokio::time::{Instant, timeout};
 
 pub use confirm::NoteRequests;
 pub use handover::hand_over;
+pub use lacks::Counting;
 use messages::{CopyStatus, Freshness, Origin, Request};
 pub use messages::{Remote, Role};
 pub use place::{Place, Whereabouts};
-pub use sender::LACKS;
 
 use super::lock;
 
@@ -84,10 +88,21 @@ pub struct Pair {
     collected: tokio::sync::Notify,
     /// Held while the archive is sent, when no name may pass to another proof.
     names: tokio::sync::Mutex<()>,
-    /// By what it lacks: since when the standby has, and why.
-    lags: Mutex<BTreeMap<&'static str, (Instant, String)>>,
-    /// What has reached the present standby at least once.
-    shipped: Mutex<BTreeSet<&'static str>>,
+    shortfall: Mutex<lacks::Shortfall>,
+    survey_due: Notify,
+    /// The proofs that its state had at the last offer.
+    offered: Mutex<BTreeSet<String>>,
+    /// The alarm about a standby that lacks nothing.
+    remark: Mutex<Option<String>>,
+    /// Why this copy can't go, while it is not named.
+    pub stays_for: Mutex<Option<pool::Lack>>,
+    /// The proofs in its state that are archived, or that no schedule will name.
+    settled: Mutex<BTreeSet<String>>,
+    /// Has it settle them all, and not only those of its own making.
+    settling_due: Notify,
+    /// How many the other copy last said that it had settled.
+    others_archived: Mutex<usize>,
+    checked: Mutex<mending::Checked>,
     /// How many updates this process has tried to send, and has been sent.
     updates_sent: AtomicU64,
     updates_taken: AtomicU64,
@@ -127,8 +142,15 @@ impl Pair {
             lacks_readings: Notify::new(),
             collected: Default::default(),
             names: Default::default(),
-            lags: Mutex::default(),
-            shipped: Mutex::default(),
+            shortfall: Mutex::default(),
+            survey_due: Notify::new(),
+            offered: Mutex::default(),
+            remark: Mutex::default(),
+            stays_for: Mutex::default(),
+            settled: Mutex::default(),
+            settling_due: Notify::new(),
+            others_archived: Mutex::default(),
+            checked: Mutex::default(),
             updates_sent: 0.into(),
             updates_taken: 0.into(),
             is_other_cut_off: false.into(),
@@ -176,7 +198,8 @@ impl Pair {
 
     /// A copy outside any pool calls only its partner.
     fn is_partner(&self, origin: &Origin) -> bool {
-        self.place.is_none() || origin.machine.is_none() || origin.machine == self.partner()
+        let is_same = origin.machine == self.partner() && !origin.is_replaced;
+        self.place.is_none() || origin.machine.is_none() || is_same
     }
 
     /// Whether its word counts for a 200. A caller that has been displaced unawares must get none: this copy
@@ -188,7 +211,10 @@ impl Pair {
         let is_named =
             |it: Homes| it.active == *caller && it.standby.as_ref() == Some(&place.machine);
         // One that has just started may not have heard of its own last note.
-        self.check_waiting().is_ok() && place.now().homes.is_some_and(is_named)
+        self.check_waiting().is_ok()
+            && place.is_named()
+            && !origin.is_replaced
+            && place.now().homes.is_some_and(is_named)
     }
 
     async fn call<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
@@ -200,6 +226,7 @@ impl Pair {
         let origin = Origin {
             machine: self.place.as_ref().map(|it| it.machine.clone()),
             homes: self.place.as_ref().and_then(|it| it.now().homes),
+            is_replaced: self.place.iter().any(Place::is_replaced),
         };
         self.other.at(address).call_from(origin, request).await
     }

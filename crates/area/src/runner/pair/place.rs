@@ -10,7 +10,8 @@ use disk::{Disk, Format, offload};
 use jiff::Timestamp;
 use planted::Bug;
 use pool::Seat;
-use station::state::{Homes, TICK};
+use serde::{Deserialize, Serialize};
+use station::state::{EarlierHomes, Homes, TICK};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -18,8 +19,20 @@ use tokio::time::sleep;
 const FILE: &str = "homes";
 const FORMAT: Format = Format {
     name: "area's machines",
-    version: 1,
+    version: 2,
 };
+/// It has only homes, and those name no folders.
+const FIRST_FORMAT: Format = Format {
+    version: 1,
+    ..FORMAT
+};
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    homes: Homes,
+    folder: u64,
+    was_noted: bool,
+}
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Whereabouts {
@@ -33,6 +46,10 @@ pub struct Whereabouts {
     pub is_recovering: bool,
     /// Whether the named copies have all that it holds, and it takes nothing more.
     pub has_left: bool,
+    /// Whether any homes have named its folder. An empty disk takes its machine's place at once.
+    was_noted: bool,
+    /// The machine that last answered as its standby, and its folder.
+    met: Option<(String, u64)>,
 }
 
 impl Whereabouts {
@@ -44,6 +61,8 @@ impl Whereabouts {
 
 pub struct Place {
     pub machine: String,
+    /// Tells this copy from another that has had its machine's name.
+    pub folder: u64,
     pub is_alone: bool,
     pub whereabouts: watch::Sender<Whereabouts>,
     /// Held while the standby is changed.
@@ -51,14 +70,19 @@ pub struct Place {
 }
 
 impl Place {
-    /// It blocks.
-    pub fn open(Seat { machine, is_alone }: Seat, disk: &dyn Disk) -> Self {
+    /// A folder that has no id yet gets the `fresh` one. It blocks.
+    pub fn open(Seat { machine, is_alone }: Seat, disk: &dyn Disk, fresh: u64) -> Self {
+        let saved: Option<Saved> = FORMAT.load(disk, FILE).ok().flatten();
+        let earlier = || FIRST_FORMAT.load::<EarlierHomes>(disk, FILE).ok().flatten();
+        let folder = saved.as_ref().map_or(fresh, |it| it.folder);
         let whereabouts = Whereabouts {
-            homes: FORMAT.load(disk, FILE).ok().flatten(),
+            was_noted: saved.as_ref().is_some_and(|it| it.was_noted),
+            homes: (saved.map(|it| it.homes)).or_else(|| earlier().map(Into::into)),
             ..Whereabouts::default()
         };
         Self {
             machine,
+            folder,
             is_alone,
             whereabouts: watch::Sender::new(whereabouts),
             turn: Default::default(),
@@ -73,6 +97,7 @@ impl Place {
         self.whereabouts.send_if_modified(|own| {
             let before = own.clone();
             change(own);
+            own.was_noted |= self.noted_folder(own) == Some(self.folder);
             *own != before
         });
     }
@@ -93,7 +118,53 @@ impl Place {
     /// Until an area has homes, any copy is at home.
     pub fn is_named(&self) -> bool {
         let own = self.whereabouts.borrow();
-        own.homes.iter().all(|it| it.has(&self.machine))
+        let is_named = own.homes.iter().all(|it| it.has(&self.machine));
+        drop(own);
+        is_named && !self.is_replaced()
+    }
+
+    fn noted_folder(&self, own: &Whereabouts) -> Option<u64> {
+        own.homes.as_ref()?.folders.get(&self.machine).copied()
+    }
+
+    /// Whether the area has had this folder, and now has another on a machine of this name.
+    pub fn is_replaced(&self) -> bool {
+        let own = self.whereabouts.borrow();
+        own.was_noted && self.noted_folder(&own).is_some_and(|it| it != self.folder)
+    }
+
+    /// The next homes, with this copy active.
+    fn homes_after(
+        &self,
+        own: &Whereabouts,
+        last: Option<&Homes>,
+        now: Timestamp,
+        standby: Option<&str>,
+    ) -> Homes {
+        let mut homes = Homes::after(last, now, &self.machine, standby);
+        let met = own.met.clone().filter(|it| Some(&*it.0) == standby);
+        homes.folders.extend(met);
+        homes.folders.insert(self.machine.clone(), self.folder);
+        homes
+    }
+
+    pub fn name_standby(&self, machine: &str, now: Timestamp) {
+        self.change(|own| {
+            let next = |last| self.homes_after(own, Some(last), now, Some(machine));
+            own.proposed = own.proposed.as_ref().map(next);
+        });
+    }
+
+    /// That machine's address has led the active copy to this folder, which shuts out any other.
+    pub fn meet(&self, machine: String, folder: u64, now: Timestamp) {
+        self.change(|it| it.met = Some((machine.clone(), folder)));
+        let own = self.now();
+        let is_news = |it: &Homes| {
+            it.standby.as_ref() == Some(&machine) && it.folders.get(&machine) != Some(&folder)
+        };
+        if own.is_settled() && own.joining.is_none() && own.proposed.iter().any(is_news) {
+            self.name_standby(&machine, now);
+        }
     }
 
     pub fn may_claim(&self) -> bool {
@@ -116,7 +187,8 @@ impl Place {
             .partner(first)
             .filter(|_| self.is_named() && !self.is_alone);
         self.change(|own| {
-            let homes = Homes::after(own.homes.as_ref(), now, &self.machine, standby.as_deref());
+            own.met = None;
+            let homes = self.homes_after(own, own.homes.as_ref(), now, standby.as_deref());
             (own.proposed, own.is_recovering) = (Some(homes), false);
         });
     }
@@ -137,12 +209,33 @@ impl Place {
         let mut saved = changes.borrow().homes.clone();
         loop {
             _ = changes.wait_for(|it| it.homes != saved).await;
-            let homes = self.now().homes.expect("they are never forgotten");
-            let save = move |disk: &dyn Disk| FORMAT.save(disk, FILE, &homes).map(|()| homes);
+            let own = self.now();
+            let file = Saved {
+                homes: own.homes.expect("they are never forgotten"),
+                folder: self.folder,
+                was_noted: own.was_noted,
+            };
+            let save = move |disk: &dyn Disk| FORMAT.save(disk, FILE, &file).map(|()| file.homes);
             match offload(disk, save).await {
                 Ok(homes) => saved = Some(homes),
                 Err(_) => sleep(10 * TICK).await,
             }
         }
+    }
+}
+
+#[test]
+fn the_homes_that_the_last_release_saved_still_name_a_copy() {
+    let disk = disk::SimulatedDisk::new(0);
+    let saved = (7_u64, "m1", Some("m2"));
+    FIRST_FORMAT.save(&disk, FILE, &saved).unwrap();
+    for (machine, is_named) in [("m2", true), ("m3", false)] {
+        let seat = Seat {
+            machine: machine.into(),
+            is_alone: false,
+        };
+        let place = Place::open(seat, &disk, 1);
+        assert_eq!(place.is_named(), is_named);
+        assert_eq!(place.partner(None).as_deref(), Some("m1"));
     }
 }

@@ -43,6 +43,10 @@ impl Stock {
         (self.received.iter()).any(|it| it.ends_with(&summary.to_string()))
     }
 
+    pub fn was_sent(&self, proof: &str) -> bool {
+        self.received.contains(proof)
+    }
+
     /// Whether this archive has a proof that the active copy has dropped, if a schedule named it. That
     /// copy archives it first, but the next offer of its archive may have been listed earlier.
     fn is_archived_if_named(&mut self, proof: &str) -> bool {

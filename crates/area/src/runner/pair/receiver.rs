@@ -15,7 +15,7 @@ use station::status::{FALLBACK, STANDBY};
 
 use super::messages::{CopyStatus, Origin, Receipt, Request, Role, Update};
 use super::sender::ALARM_AFTER;
-use super::{Pair, RECENT};
+use super::{Counting, Pair, RECENT};
 use crate::runner::{StationRunner, lock};
 
 /// An update is under way for about this long.
@@ -54,11 +54,20 @@ impl StationRunner {
         self.pool_place()
             .inspect(|it| it.hear(origin.homes.clone()));
         match request {
+            // A copy that has been displaced unawares must not make this one drop or rename proofs.
+            Request::Compare(_) | Request::Offer(..) | Request::Piece(..)
+                if !pair.is_partner(&origin) =>
+            {
+                encode::<()>(Err(anyhow!("it follows another copy")))
+            }
             Request::Ask => encode(Ok(self.copy_status(&pair))),
             Request::Look => {
                 pair.expect_handover();
                 self.catch_up(&pair).await;
-                encode(Ok(self.copy_status(&pair)))
+                let unheard = self.survey_for_handover(&pair).await.err();
+                let mut status = self.copy_status(&pair);
+                status.lag = status.lag.or(unheard.map(|it| format!("{it:#}")));
+                encode(Ok(status))
             }
             Request::GiveWay(tokens, keeps) => encode(pair.check_waiting().map(|_| {
                 *lock(&pair.keeps) = keeps;
@@ -73,7 +82,13 @@ impl StationRunner {
             Request::Has(ids) => encode(Ok(
                 pair.is_standby_of(&origin) && self.has_synced(&pair, &ids)
             )),
-            Request::Holds(ids) => encode(Ok(self.has_synced(&pair, &ids))),
+            Request::Survey(theirs) => encode(
+                self.blocking(move |it| it.take_survey(&pair, &theirs))
+                    .await,
+            ),
+            Request::Pages(digest, sound) => {
+                encode(self.blocking(move |it| it.pages_but(digest, &sound)).await)
+            }
             Request::Readings(history) => {
                 self.meter_log.merge(history);
                 let saved = self.on_disk(|it| it.meter_log.save()).await;
@@ -128,6 +143,15 @@ impl StationRunner {
         _ = tokio::time::timeout(2 * MOMENT, catch_up).await;
     }
 
+    /// A file or a fault that came a moment ago counts too.
+    async fn survey_for_handover(self: &Arc<Self>, pair: &Pair) -> Result<()> {
+        if matches!(*pair.role.borrow(), Role::Active { .. }) {
+            let answer = tokio::time::timeout(RECENT, self.survey(pair)).await;
+            answer.map_err(|_| anyhow!("it doesn't say what it has"))??;
+        }
+        Ok(())
+    }
+
     fn copy_status(&self, pair: &Pair) -> CopyStatus {
         let (status, role) = (self.status.borrow().clone(), *pair.role.borrow());
         let proved = pair.outbox.borrow().0.proved.as_ref().map(|it| it.digest);
@@ -140,7 +164,8 @@ impl StationRunner {
                 && pair.has_answer_within(RECENT),
             freshness: pair.freshness(),
             time: self.horizon.borrow().clock.time(self.now()),
-            lag: (pair.lag(MOMENT)).or_else(|| pair.lack_of_noted(&self.kept.holdings())),
+            lag: (pair.lack(Counting::AlsoLasting(MOMENT)).map(|it| it.text))
+                .or_else(|| pair.lack_of_noted(&self.kept.holdings())),
             named: status.incarnation,
             saved_in: status.saved.as_ref().map(|it| it.cycle),
             proved: proved.filter(|it| pair.check_waiting().is_err() || lock(&pair.stock).has(*it)),

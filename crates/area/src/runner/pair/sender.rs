@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use documents::Holdings;
+use pool::{Holding, Lack};
 use station::state::{Event, TICK};
 use station::status::STANDBY;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::messages::{FileBatch, Item, RECORD, Receipt, Request, Role, Update};
-use super::{Pair, Place};
+use super::messages::{FileBatch, Item, Receipt, Request, Role, Update};
+use super::{Counting, Pair};
 use crate::runner::{StationRunner, lock};
 
 /// An update goes at least this often, which finds a standby that has restarted.
@@ -25,39 +26,24 @@ pub const PIECE_BYTES: u64 = 1 << 20;
 /// Longer than a standby takes to restart.
 pub const ALARM_AFTER: Duration = Duration::from_secs(15);
 
-pub const LACKS: &str = "lacks its newest";
-
 impl Pair {
-    /// Why the standby has lacked something for at least that long.
-    pub fn lag(&self, least: Duration) -> Option<String> {
-        let lags = lock(&self.lags);
-        let lasting = lags.iter().filter(|it| it.1.0.elapsed() >= least);
-        let (what, (_, cause)) = lasting.min_by_key(|it| *it.0 != RECORD)?;
-        let address = self.address();
-        Some(format!("the copy at {address} {LACKS} {what}: {cause}"))
+    /// The alarm about its standby, unless a pool sees the cause for itself.
+    pub fn alarm_in_pool(&self) -> Option<String> {
+        match self.lack(Counting::After(ALARM_AFTER)) {
+            Some(lack) => (lack.needs_help()).then(|| format!("it has no standby: {lack}")),
+            None => lock(&self.remark).clone(),
+        }
     }
 
-    /// Whether an update has failed, or is slow.
-    pub(super) fn lacks_update(&self) -> bool {
-        (lock(&self.lags).get(RECORD)).is_some_and(|it| it.0.elapsed() > TICK)
-    }
-
-    /// Whether this copy keeps its named standby's record up to date.
-    pub fn is_in_step(&self) -> bool {
-        let is_filling = |it: &Place| it.now().joining.is_some_and(|it| it.1);
-        let has_shipped = lock(&self.shipped).contains(RECORD);
-        has_shipped && !self.lacks_update() && !self.place.iter().any(is_filling)
-    }
-
-    /// Why the two have been out of step for some time.
-    fn trouble(&self, own: &Holdings) -> Option<String> {
+    /// Why the two have been out of step for some time, given what the other has lacked for that long.
+    fn trouble(&self, lack: Option<&Lack>, own: &Holdings) -> Option<String> {
         let address = self.address();
         let awaited = self.awaited(own);
         let mut ahead = lock(&self.ahead);
         ahead.take_if(|it| own.knows(&it.1) || awaited.is_none());
         *ahead = ahead.take().or(awaited.map(|it| (Instant::now(), it)));
-        let lack = match (self.lag(ALARM_AFTER), &*ahead) {
-            (Some(lag), _) => lag,
+        let lack = match (lack, &*ahead) {
+            (Some(lack), _) => lack.text.clone(),
             (_, Some((since, id))) if since.elapsed() >= ALARM_AFTER => {
                 let name = &id.name;
                 return Some(format!(
@@ -101,26 +87,6 @@ impl Pair {
         self.is_other_cut_off.store(!receipt.is_in_touch, Relaxed);
         Ok(receipt)
     }
-
-    /// Makes one try at sending something. After a failure, it pauses.
-    async fn attempt<T>(
-        &self,
-        what: &'static str,
-        send: impl Future<Output = Result<T>>,
-    ) -> Option<T> {
-        let slow = || (Instant::now(), "it is slow, or doesn't answer".into());
-        let since = lock(&self.lags).entry(what).or_insert_with(slow).0;
-        match send.await {
-            Ok(done) => {
-                lock(&self.lags).remove(what);
-                lock(&self.shipped).insert(what);
-                return Some(done);
-            }
-            Err(cause) => lock(&self.lags).insert(what, (since, format!("{cause:#}"))),
-        };
-        sleep(TICK).await;
-        None
-    }
 }
 
 impl StationRunner {
@@ -144,8 +110,9 @@ impl StationRunner {
                 pair.heard.send_replace(None);
                 pair.is_other_cut_off.store(false, Relaxed);
             }
-            lock(&pair.shipped).clear();
-            lock(&pair.lags).clear();
+            *lock(&pair.shortfall) = Default::default();
+            lock(&pair.remark).take();
+            lock(&pair.offered).clear();
             lock(&pair.ahead).take();
             let role = *roles.borrow_and_update();
             let Role::Active { incarnation, token } = role else {
@@ -180,7 +147,10 @@ impl StationRunner {
             let watch = async {
                 loop {
                     *lock(&pair.updated_at) = Some(self.now().steady);
-                    self.warn(STANDBY, pair.trouble(&self.kept.holdings()));
+                    let lack = pair.lack(Counting::After(ALARM_AFTER));
+                    let trouble = pair.trouble(lack.as_ref(), &self.kept.holdings());
+                    *lock(&pair.remark) = trouble.clone().filter(|_| lack.is_none());
+                    self.warn(STANDBY, trouble);
                     if pair.lacks_update() {
                         self.meter_log.note_apart();
                     }
@@ -195,6 +165,7 @@ impl StationRunner {
                 never = self.ship_files(pair, FileBatch::Proofs) => return never,
                 never = self.ship_files(pair, FileBatch::Archive) => return never,
                 never = self.ship_readings(pair) => return never,
+                never = self.keep_surveying(pair) => return never,
                 never = watch => return never,
                 never = self.give_way_if_unfit(pair, token) => return never,
             }
@@ -221,7 +192,7 @@ impl StationRunner {
                 points,
                 readings,
                 ..
-            }) = pair.attempt(RECORD, update).await
+            }) = pair.attempt(Holding::Record, update).await
             else {
                 is_whole = true;
                 continue;
@@ -238,6 +209,7 @@ impl StationRunner {
                 }
                 pair.proofs.send_replace(());
                 pair.archive.send_replace(());
+                pair.survey_due.notify_one();
             }
             tokio::select! {
                 biased;
@@ -253,7 +225,7 @@ impl StationRunner {
         loop {
             pair.lacks_readings.notified().await;
             let send = || pair.call::<()>(Request::Readings(self.meter_log.history()));
-            while pair.attempt("meter readings", send()).await.is_none() {}
+            while pair.attempt(Holding::Readings, send()).await.is_none() {}
         }
     }
 
@@ -265,7 +237,7 @@ impl StationRunner {
         loop {
             changes.mark_unchanged();
             if pair
-                .attempt(batch.name(), self.supply(pair, batch))
+                .attempt(batch.holding(), self.supply(pair, batch))
                 .await
                 .is_some()
             {
@@ -287,6 +259,10 @@ impl StationRunner {
                 FileBatch::Archive => self.compare_archives(pair, &other).await?,
             };
             let items = self.blocking(move |station| station.list(batch)).await?;
+            if batch == FileBatch::Proofs {
+                let proofs = items.iter().filter(|it| !it.is_pack);
+                *lock(&pair.offered) = proofs.map(|it| it.name.clone()).collect();
+            }
             let lacking: Vec<Item> = pair.call(Request::Offer(batch, items)).await?;
             if lacking.is_empty() && owed.is_empty() {
                 return Ok(());
@@ -298,10 +274,12 @@ impl StationRunner {
                     let piece = Request::Piece(item.clone(), offset, bytes.into());
                     pair.call::<()>(piece).await?;
                 }
+                lock(&pair.shortfall).note_progress(batch.holding());
             }
             for proof in owed {
                 self.collect(pair, &other, proof).await?;
                 pair.collected.notify_one();
+                lock(&pair.shortfall).note_progress(batch.holding());
             }
         }
     }

@@ -10,7 +10,7 @@ use std::time::SystemTime;
 use agent::Site;
 use anyhow::{Result, ensure};
 use documents::{Document, Holdings, Id, Inventory};
-use station::inputs::{METER, TIE_SWITCHES};
+use station::inputs::{METER, TIE_SWITCHES, is_noted};
 use station::state::{Event, NoteCitations, TICK};
 use tokio::time::{sleep, timeout};
 
@@ -264,6 +264,11 @@ impl StationRunner {
         let own = self.kept.holdings();
         let bases = Vec::from_iter(documents.extract_if(.., |it| !theirs.inventory.holds(&it.id)));
         documents.retain(|it| is_welcome(&it.id, &own, theirs, note));
+        // First, so that no crash leaves the two with no alarm.
+        let noted = documents.iter().filter(|it| is_noted(&it.id.name.file));
+        self.kept
+            .note_rivals(noted, |it| theirs.has_had(it))
+            .await?;
         self.kept.keep(documents).await?;
         if !bases.is_empty() {
             self.kept.keep_bases(bases).await?;

@@ -55,7 +55,7 @@ impl RequestServer {
     async fn listen(&self) -> Infallible {
         let config = &self.station.config;
         let serve = async {
-            let link = Link::new(&config.registry.identity)?;
+            let link = Link::new(&config.registry)?;
             let listener = Listener::bind(&local_address(&config.state)?).await?;
             anyhow::Ok(link.serve(&listener, |it| self.answer(it)).await)
         };

@@ -6,7 +6,7 @@ mod numbered;
 
 use super::wire::{Wire, copy_journal};
 use super::*;
-use crate::runner::pair::Role;
+use crate::runner::pair::{Counting, Role};
 
 /// How long a request is under way.
 const DELAY: Duration = Duration::from_millis(20);
@@ -109,7 +109,7 @@ impl Copies {
     async fn ship_until(&self, is_done: impl Fn(&Rig) -> bool) {
         let pair = self.active.station.pair.as_ref().unwrap();
         let watch = async {
-            while pair.lag(Duration::ZERO).is_some() || !is_done(&self.standby) {
+            while pair.lack(Counting::After(Duration::ZERO)).is_some() || !is_done(&self.standby) {
                 tokio::time::sleep(Duration::from_millis(5)).await;
             }
         };

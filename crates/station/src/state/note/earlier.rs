@@ -10,12 +10,17 @@ use summary::Digest;
 use super::{Citation, Note, shortened};
 use crate::inputs::FORECAST;
 use crate::record::Carriers;
-use crate::state::Homes;
+use crate::state::EarlierHomes;
 use crate::telecontrol::LastMove;
 
 /// How 0.6.0's began, and what followed.
 const SECOND_FORMAT: &[u8] = b"note 2\n";
-type Second = (Vec<Citation>, Option<LastMove>, Carriers, Option<Homes>);
+type Second = (
+    Vec<Citation>,
+    Option<LastMove>,
+    Carriers,
+    Option<EarlierHomes>,
+);
 
 /// All that 0.4.0 wrote. 0.5.0 wrote it too, and then the [`Rest`].
 type Tags = BTreeMap<String, (Timestamp, Digest)>;
@@ -52,7 +57,7 @@ pub fn decode(bytes: &[u8]) -> Option<Note> {
             cited,
             points: points.map(Into::into),
             carriers,
-            homes,
+            homes: homes.map(Into::into),
         });
     }
     let (tags, rest) = postcard::take_from_bytes::<Tags>(bytes).ok()?;

@@ -33,3 +33,29 @@ async fn both_archives_get_every_proof_and_the_active_copys_keeps_a_shared_name(
     };
     copies.ship_until(is_done).await;
 }
+
+#[tokio::test]
+async fn pages_that_have_rotted_in_an_archive_are_mended_from_a_copy_that_goes() {
+    let active = Rig::with_readings();
+    let proof = prove(&active).await;
+    (active.station.archive(1, proof.private.clone()).await).unwrap();
+    let copies = Copies::new(active, Rig::new()).await;
+    let is_sound = |rig: &Rig| proves(rig, "cycle-1.proof", &proof);
+    copies.ship_until(is_sound).await;
+
+    let (station, wanted) = (&copies.active.station, [Digest::of(&proof.private)].into());
+    let pages = copies.active.folder.path().join("archive/pages");
+    let packs = Vec::from_iter(fs::read_dir(pages).unwrap().map(|it| it.unwrap().path()));
+    let damages: [fn(&std::path::Path); 2] = [
+        |it| fs::write(it, vec![7; it.metadata().unwrap().len() as usize / 2]).unwrap(),
+        |it| fs::remove_file(it).unwrap(),
+    ];
+    for (homes, damage) in (0..).zip(damages) {
+        packs.iter().for_each(|it| damage(it));
+        assert!(!is_sound(&copies.active));
+        let mend = || station.mend_from(station.pair.as_ref().unwrap(), ("b", homes), &wanted);
+        assert!(mend().await.is_err(), "it has yet to read them again");
+        mend().await.unwrap();
+        assert!(is_sound(&copies.active));
+    }
+}

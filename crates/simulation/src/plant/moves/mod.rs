@@ -3,6 +3,8 @@
 //!
 //! The moves are ordered at random, and with no regard for each other. That stands in for any pool.
 
+mod lacks;
+
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,6 +13,8 @@ use disk::SimulatedDisk;
 use documents::Name;
 use rand::Rng;
 use station::state::Note;
+
+pub use lacks::{Withheld, simulate_lack};
 
 use super::pair::TAKEOVER;
 use super::{AREA, COPIES, PROMISED, REPLICAS, Run};
@@ -57,25 +61,9 @@ pub fn simulate_stale_return(seed: u64) -> Verdict {
 
 fn play(seed: u64, rounds: usize, ambush: [Option<&str>; 3]) -> (Verdict, [usize; 2]) {
     let folder = tempfile::tempdir().expect("there is a folder for temporary files");
-    let mut run = Run::new(seed, MACHINES.len(), folder.path());
-    // In the others, somebody has copied the area's folder to every machine.
-    for host in run.hosts.iter().skip(1).filter(|_| !seed.is_multiple_of(3)) {
-        host.machine().folder = SimulatedDisk::new(seed).into();
-    }
-    if let Err(failure) = run.world.begin() {
-        return (Verdict::failed(failure), [0; 2]);
-    }
-    // They would only make the run slower.
-    let others = AREAS.iter().filter(|it| **it != AREA);
-    others.for_each(|it| run.world.kill(it, Loss::Process));
-    let mut own = Moves {
-        folders: [0; 3].map(SimulatedDisk::new),
-        run,
-        loses_folders: seed % 2 == 1,
-        losses: 0,
-        answered: Rc::default(),
-        suspect: None,
-        removed: 0,
+    let mut own = match Moves::begin(seed, folder.path(), false) {
+        Ok(own) => own,
+        Err(failure) => return (Verdict::failed(failure), [0; 2]),
     };
     own.settle();
     (0..rounds).for_each(|_| own.play_round());
@@ -92,6 +80,30 @@ fn play(seed: u64, rounds: usize, ambush: [Option<&str>; 3]) -> (Verdict, [usize
 }
 
 impl Moves {
+    fn begin(seed: u64, folder: &std::path::Path, has_archives: bool) -> Result<Self, String> {
+        let mut run = Run::new(seed, MACHINES.len(), folder);
+        for copy in MACHINES.filter(|_| has_archives) {
+            run.configure(copy, |it| it.archive = Some(it.state.join("archive")));
+        }
+        // In the others, somebody has copied the area's folder to every machine.
+        for host in run.hosts.iter().skip(1).filter(|_| !seed.is_multiple_of(3)) {
+            host.machine().folder = SimulatedDisk::new(seed).into();
+        }
+        run.world.begin()?;
+        // They would only make the run slower.
+        let others = AREAS.iter().filter(|it| **it != AREA);
+        others.for_each(|it| run.world.kill(it, Loss::Process));
+        Ok(Self {
+            folders: [0; 3].map(SimulatedDisk::new),
+            run,
+            loses_folders: seed % 2 == 1,
+            losses: 0,
+            answered: Rc::default(),
+            suspect: None,
+            removed: 0,
+        })
+    }
+
     fn random(&mut self) -> &mut impl Rng {
         &mut self.run.world.random
     }
@@ -144,6 +156,7 @@ impl Moves {
                     .is_some_and(|it| it.has_left())
                 {
                     self.run.wipe(copy);
+                    _ = self.run.hosts[copy].archive().map(std::fs::remove_dir_all);
                     let mut machine = self.run.hosts[copy].machine();
                     (machine.folder, machine.is_vacant) = (SimulatedDisk::new(0).into(), true);
                     self.removed += 1;
@@ -209,7 +222,10 @@ impl Moves {
         let (file, text) = match file.map_or_else(|| self.random().random(), |it| it == LIST) {
             true => (
                 LIST,
-                format!("branch,closed,note{}", self.run.revision.get()),
+                format!(
+                    "branch,closed{}",
+                    "\n".repeat(self.run.revision.get() as usize)
+                ),
             ),
             false => (METER, format!("time,p_mw,q_mvar\n{time},1,0")),
         };
