@@ -28,6 +28,11 @@ impl Figures {
         postcard::from_bytes(&self.encoded).ok()
     }
 
+    pub(crate) fn has_devices_of(&self, other: &Self) -> bool {
+        let [own, other] = [self, other].map(|it| it.decode().unwrap_or_default());
+        other.keys().all(|it| own.contains_key(it))
+    }
+
     pub(crate) fn encode(all: &BTreeMap<String, Scaled>) -> Self {
         let encoded = postcard::to_stdvec(all).expect("it is plain data");
         Self {

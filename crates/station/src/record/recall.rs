@@ -159,7 +159,9 @@ impl Recall {
         let rows = forecast.excerpt(from..until.max(forecast.start + PERIOD));
         let same = sheets.pop_if(|it| it.forecast == highest.id.digest);
         let is_new_forecast = same.is_none();
-        let written_for = highest.figures.as_ref().map(|it| it.digest);
+        // A record that has just begun has no other figures for devices that came after its forecast.
+        let is_usable = |it: &&Figures| !sheets.is_empty() || it.has_devices_of(figures);
+        let written_for = (highest.figures.as_ref().filter(is_usable)).map(|it| it.digest);
         let made_for = (same.as_ref().map(|it| it.figures))
             .or(written_for)
             .or(sheets.last().map(|it| it.figures));
@@ -178,6 +180,7 @@ impl Recall {
         // A forecast shows nothing of a change that came after it.
         let is_due = |it: &Sheet| {
             newest.figures == figures.digest
+                && (highest.is_for_model || have_stood || !is_new_forecast)
                 && (is_new_forecast || added.iter().any(|own| it.is_of(own)))
         };
         for sheet in sheets.iter_mut().filter(|it| is_due(it)) {
