@@ -75,7 +75,7 @@ pub fn lists(
     [
         (
             "loads.csv",
-            format!("bus,profile,edition\n{}", String::from_iter(loads)),
+            format!("bus,profile,note_edition\n{}", String::from_iter(loads)),
         ),
         (
             "units.csv",
