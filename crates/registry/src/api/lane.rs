@@ -32,7 +32,7 @@ const LOOK_FOR_ROOM: Duration = Duration::from_millis(20);
 /// A read that nothing has woken for this long is parked. It keeps this much memory, and its thread.
 const STALL: Duration = Duration::from_millis(250);
 const PARKED_BYTES: usize = 1 << 20;
-/// Any further read that stalls is refused, as is a party's beyond as many as it may have at once.
+/// Any further read that stays stalled is refused, as is a party's beyond as many as it may have at once.
 const MOST_PARKED: usize = 64;
 
 pub struct Lane {
@@ -86,8 +86,18 @@ impl Seat {
             if timeout(STALL, bell.0.notified()).await.is_ok() {
                 continue;
             }
-            let _own = self.party.parked.try_acquire().ok()?;
-            let _any = self.all_parked.try_acquire().ok()?;
+            // A store that is only slow will answer before that, and then nothing is refused.
+            let places = async {
+                (
+                    self.party.parked.acquire().await,
+                    self.all_parked.acquire().await,
+                )
+            };
+            let _places = tokio::select! {
+                biased;
+                () = bell.0.notified() => continue,
+                places = timeout(PATIENCE, places) => places.ok()?,
+            };
             drop(self.turn);
             self.share.resize(PARKED_BYTES.min(self.estimate));
             bell.0.notified().await;
