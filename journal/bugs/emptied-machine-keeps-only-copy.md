@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The command took a machine that it couldn't hear for a dead one.
 - **Fix:** It succeeds only on that machine's own report. While another machine hears it, the command waits and names the link. If none does, it fails once no area depends on the machine, and says what may be lost. [The design](../pool-says-what-it-knows.md).
 - **Cost:** Draining a dead machine now exits 1, which is an upgrade step.
-- **Test:** `tests/bugs/copies/emptied-machine-keeps-only-copy.py`, and the tests in `commands/pool/drain.rs`.
+- **Test:** `tests/bugs/copies/emptied-machine-keeps-only-copy.py`, `tests/bugs/copies/drain-ends-on-the-machines-word.py`, and the tests in `commands/pool/drain.rs`.

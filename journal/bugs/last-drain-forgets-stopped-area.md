@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** A plain drain looked only at running processes, and `--empty` was refused there.
 - **Fix:** With one other machine at work, any drain waits for an area that no other machine has. `--empty` works there, and waits for every area that has no process. The manual now removes a machine only by `--empty`. A plain drain passes a stopped area that has two copies, since a restart loses nothing, and names it.
 - **Cost:** An upgrade step.
-- **Test:** `tests/bugs/copies/last-drain-forgets-stopped-area.py`, and the tests in `commands/pool/drain.rs`.
+- **Test:** `tests/bugs/copies/last-drain-forgets-stopped-area.py`, `tests/bugs/copies/drain-ends-on-the-machines-word.py`, and the tests in `commands/pool/drain.rs`.
