@@ -8,3 +8,7 @@ State: fixed. Rank 1.
 - **Fix:** `crates/station/src/state/contradiction.rs` holds the newest reading against a power flow of the newest forecast, with the switching and the outputs that stood within 45 s of the reading. Far beyond the stated errors, it raises the alarm `meter`, with both figures. The present outputs would not do: they make the setpoint by any forecast, and so agree with an old reading.
 - **Cost:** A few power flows for each period and forecast. The outputs stay as they are, so the line is overloaded until someone acts. An area that states no error gets no alarm.
 - **Test:** `crates/area/src/runner/tests/contradictions.rs`.
+- **Reopened:** The area still reported `passed`, the alarm ended at a restart, and an area that states no error had none. The alarm is now in the station's journal, and only a reading that can be judged ends it. While the meter shows power that the forecast lacks, each schedule is `unverifiable`. With no stated error, a reading must be off by twice the forecast's gross power.
+- **Tried:** Any contradiction voided the result at first. Several scripts whose meters read next to nothing then lost their results, as an area with a dead meter would. So a reading between the forecast's exchange and none only raises the alarm.
+- **What is left:** Outputs that already stand stay. A forecast that is far too high passes, under the alarm. A meter with the wrong sign now costs an area its outputs and its pay.
+- **Test:** `no_result_is_known_while_it_stands_and_a_restart_does_not_end_it`, in the same file.

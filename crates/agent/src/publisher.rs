@@ -11,7 +11,7 @@ use futures::future::maybe_done;
 use ledger::{AreaView, Limits, Rule};
 use protocol::{Error, Submission};
 use summary::{Basis, Digest, FallbackReason, Quality};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -49,17 +49,6 @@ struct Sent {
     has_given_up: AtomicBool,
     /// The last attempt at a summary failed, and so may the next. An input that can't be used is no attempt.
     is_failing: AtomicBool,
-    /// Whether a summary has been refused for its limits. Most areas are far within their enrolment, and a cut costs work.
-    is_confined: watch::Sender<bool>,
-}
-
-impl Sent {
-    fn limits(&self, view: &AreaView) -> Option<Limits> {
-        view.status
-            .terms
-            .limits
-            .filter(|_| *self.is_confined.borrow())
-    }
 }
 
 impl<S: Site> Agent<'_, S> {
@@ -74,7 +63,6 @@ impl<S: Site> Agent<'_, S> {
             archived_before: 0.into(),
             has_given_up: (status.basis.reason() == Some(FallbackReason::Uncertified)).into(),
             is_failing: false.into(),
-            is_confined: watch::Sender::new(false),
         };
         tokio::select! {
             biased;
@@ -94,11 +82,12 @@ impl<S: Site> Agent<'_, S> {
                 false => None,
             };
             let input = self.site.input(&setting).await;
+            let reach_mva = (input.study.as_ref()).map_or(0.0, |it| it.day.reach_mva());
             let task = Task {
                 cycle: view.cycle.number,
                 ties: view.ties_revision,
                 input: digest(&input),
-                limits: sent.limits(&view),
+                limits: limits_within(&view, reach_mva),
             };
             let inherited = inherited.filter(|it| task.input == Ok(it.0));
             // Only a summary that is offered makes the neighbour confirm a tie.
@@ -111,6 +100,7 @@ impl<S: Site> Agent<'_, S> {
                 sent,
                 task,
                 setting,
+                reach_mva,
                 is_kept,
                 told: Mutex::new((input.files, Progress::Working)),
             };
@@ -136,6 +126,13 @@ impl<S: Site> Agent<'_, S> {
     }
 }
 
+/// Its enrolment's, unless its set can't reach them. A limit costs work even where it cuts nothing, and so does a change in it.
+fn limits_within(view: &AreaView, reach_mva: f64) -> Option<Limits> {
+    let is_clear = |[least, most]: [f64; 2]| least <= -reach_mva && reach_mva <= most;
+    let limits = view.status.terms.limits;
+    limits.filter(|it| !(is_clear(it.p_mw) && is_clear(it.q_mvar)))
+}
+
 fn digest<Day>(input: &Input<Day>) -> Result<Digest, String> {
     let study = input.study.as_ref();
     study.map(|study| study.digest).map_err(String::clone)
@@ -146,6 +143,7 @@ struct Work<'a, S> {
     sent: &'a Sent,
     task: Task,
     setting: Setting,
+    reach_mva: f64,
     /// Whether the summary that a handover left current answers it.
     is_kept: bool,
     /// The newest files that gave this task, and how far it has got.
@@ -190,7 +188,7 @@ impl<S: Site> Work<'_, S> {
             };
             view.cycle.number != self.task.cycle
                 || view.ties_revision != self.task.ties
-                || self.sent.limits(view) != self.task.limits
+                || limits_within(view, self.reach_mva) != self.task.limits
                 || (is_own || self.is_kept) && is_undone
         });
         let changed = async {
@@ -204,11 +202,9 @@ impl<S: Site> Work<'_, S> {
                 changes.changed().await.ok();
             }
         };
-        let mut confined = self.sent.is_confined.subscribe();
         tokio::select! {
             biased;
             _ = moved_on => {}
-            _ = confined.changed() => {}
             () = changed => {}
         }
     }
@@ -366,10 +362,6 @@ impl<S: Site> Work<'_, S> {
                 Err(error) if will_stand(&error) => {
                     let is_spent = |at, own| (at, own) == (cycle, summary) && !may_be_named;
                     store.remove_proofs(is_spent).await;
-                    if error.rule() == Some(Rule::Limits) && !*self.sent.is_confined.borrow() {
-                        self.sent.is_confined.send_replace(true);
-                        return pending().await;
-                    }
                     self.await_leave(error.to_string()).await?;
                 }
                 outcome => drop(survive(outcome)?),

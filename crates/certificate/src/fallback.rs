@@ -5,9 +5,9 @@ use num_complex::Complex32;
 
 use crate::failure::ROUNDING;
 use crate::peaks::highest_peak;
-use crate::physics::{Budget, Model, Prover, Unproven};
+use crate::physics::{Budget, Model, Proof, Prover, Unproven};
 use crate::polygon::dot;
-use crate::{ALLOWED_MISS, Failure, LANES, follow_curves};
+use crate::{ALLOWED_MISS, Failure, LANES, Reach, Ways, follow_curves};
 
 /// The steps in which the line between a dispatch's ends is judged.
 const STEPS: u8 = 8;
@@ -20,6 +20,24 @@ const SINGLE: f64 = 1e-6;
 
 /// The exchange and each bus's voltage, per unit.
 type Flow = (Complex, Vec<Complex>);
+
+/// How far forecast error and the dead bands may move the exchange, as in a [`Proof`].
+#[derive(Default)]
+struct Drift {
+    drifts: Ways,
+    misses: Ways,
+    play_mva: f64,
+}
+
+impl From<Proof> for Drift {
+    fn from(proof: Proof) -> Self {
+        Self {
+            drifts: proof.drifts,
+            misses: proof.misses,
+            play_mva: proof.play_mva,
+        }
+    }
+}
 
 /// Each flexible device's output in one period, per unit.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -137,6 +155,11 @@ impl<'a> Judge<'a> {
 
     /// The exchange at the middle of the band, in MVA, if a dispatch keeps every limit.
     pub fn keeps(&self, dispatch: &Dispatch) -> Result<Complex, Failure> {
+        Ok(self.reach(dispatch)?.made)
+    }
+
+    /// The same, with how far the band and the errors may move it.
+    pub fn reach(&self, dispatch: &Dispatch) -> Result<Reach, Failure> {
         let day = self.day;
         for outputs in dispatch.ends.iter().flatten().chain([&dispatch.middle]) {
             self.check_devices(outputs)?;
@@ -157,7 +180,7 @@ impl<'a> Judge<'a> {
         verdict.map(drop).map_err(|it| Failure { period, ..it })
     }
 
-    fn keeps_network(&self, dispatch: &Dispatch) -> Result<Complex, Failure> {
+    fn keeps_network(&self, dispatch: &Dispatch) -> Result<Reach, Failure> {
         let day = self.day;
         let mut cases = vec![(&dispatch.middle[..], day.middle_voltage())];
         let ends = (0..2).filter(|_| day.band[0] < day.band[1]);
@@ -191,7 +214,12 @@ impl<'a> Judge<'a> {
             (false, false) => "the stated forecast error and the regulators' dead bands",
         };
         match self.prove_in_parts(dispatch, MOST_HALVINGS) {
-            Ok(drifts) => self.check_exchange(&drawn, drifts).map(|()| made),
+            Ok(drift) => self.check_exchange(&drawn, drift.drifts).map(|()| Reach {
+                made,
+                swing: grid::swing(&drawn),
+                errors: drift.misses,
+                play_mva: drift.play_mva,
+            }),
             Err(Unproven::Centre { name, .. }) => fail(format!("{name}, within {doubt}"), 0.0),
             Err(cause) => fail(format!("{doubt}: {cause}"), 0.0),
         }
@@ -290,7 +318,7 @@ impl<'a> Judge<'a> {
     }
 
     /// The proof is loose by how far a curve bends within the band, so it may hold for each half instead.
-    fn prove_in_parts(&self, dispatch: &Dispatch, halvings: u8) -> Result<[[f64; 2]; 2], Unproven> {
+    fn prove_in_parts(&self, dispatch: &Dispatch, halvings: u8) -> Result<Drift, Unproven> {
         let (whole, [low, high]) = (self.prove(dispatch), self.day.band);
         // A proof by comparison networks slices the band by itself.
         let may_help = self.figures.has_ramps() && !self.day.is_compared();
@@ -299,7 +327,12 @@ impl<'a> Judge<'a> {
         }
         let ends = [0, 1].map(|end| dispatch.at_end(end).to_vec());
         let halfway = Vec::from_iter(ends[0].iter().zip(&ends[1]).map(|(a, b)| (a + b) / 2.0));
-        let mut drifts = [[0.0; 2]; 2];
+        let mut drift = Drift::default();
+        // Split busbars may stand in both halves at once.
+        let join = |all: &mut f64, own: f64| match self.day.split_busbars.is_empty() {
+            true => *all = own.max(*all),
+            false => *all += own,
+        };
         for moved in 0..2 {
             let (mut day, mut ends) = (self.day.clone(), ends.clone());
             (day.band[moved], ends[moved]) = (day.middle_voltage(), halfway.clone());
@@ -309,19 +342,19 @@ impl<'a> Judge<'a> {
             };
             let own = Judge::within(&day, self.period, self.figures.clone())
                 .prove_in_parts(&half, halvings - 1)?;
-            for (all, &own) in drifts.as_flattened_mut().iter_mut().zip(own.as_flattened()) {
-                // Split busbars may stand in both halves at once.
-                *all = match day.split_busbars.is_empty() {
-                    true => own.max(*all),
-                    false => own + *all,
-                };
+            for (all, own) in [
+                (&mut drift.drifts, own.drifts),
+                (&mut drift.misses, own.misses),
+            ] {
+                let pairs = all.as_flattened_mut().iter_mut().zip(own.as_flattened());
+                pairs.for_each(|(all, &own)| join(all, own));
             }
+            join(&mut drift.play_mva, own.play_mva);
         }
-        Ok(drifts)
+        Ok(drift)
     }
 
-    /// Gives how far forecast error may move the exchange.
-    fn prove(&self, dispatch: &Dispatch) -> Result<[[f64; 2]; 2], Unproven> {
+    fn prove(&self, dispatch: &Dispatch) -> Result<Drift, Unproven> {
         let Some(model) = &self.model else {
             return Ok(Default::default());
         };
@@ -343,7 +376,7 @@ impl<'a> Judge<'a> {
         let mut prover = Prover::new(model);
         let quick = prover.prove(&figures, &mut outputs, &[[0]], &[]);
         if model.compares(&figures).is_some() {
-            return quick.map(|proof| proof.drifts);
+            return quick.map(Drift::from);
         }
         let thorough = |_| prover.confirm(&figures, &mut outputs, (&[[0]], &[]), &[]);
         let found = quick.or_else(thorough).or_else(|refusal| {
@@ -354,7 +387,7 @@ impl<'a> Judge<'a> {
                 .prove_period((self.period, &figures), &mut outputs, (&[[0]], &[]))
                 .or(Err(refusal))
         });
-        found.map(|proof| proof.drifts)
+        found.map(Drift::from)
     }
 }
 

@@ -94,7 +94,7 @@ impl<'a> Flows<'a> {
     /// Whether each case keeps every limit of the network and the exchange, and makes its setpoint.
     /// Each of those comes with its declared tolerance, in MVA. It gives the exchange that was held to the setpoint.
     ///
-    /// If plants give less than they are `asked`, within the stated error, the exchange may rise by that.
+    /// If the forecast has moved from what was `asked` within the stated errors, the exchange may move with it.
     pub fn judge(
         &mut self,
         given: &[Case],
@@ -119,7 +119,7 @@ impl<'a> Flows<'a> {
                     return Err(Breach::Exchange(day.exchange.describe(side), beyond));
                 }
             }
-            match (aimed - setpoint).norm() {
+            match (aimed - setpoint).norm().min((made - setpoint).norm()) {
                 miss if miss > ALLOWED_MISS + tolerance => Err(Breach::Miss(miss)),
                 _ => Ok(aimed),
             }

@@ -7,6 +7,7 @@
 //! [`check`] makes one of a stored summary, and leaves the last word to the `verifier` crate.
 
 mod checker;
+mod claim;
 mod comparison;
 mod decoder;
 mod devices;
@@ -35,6 +36,7 @@ pub use checker::{
     Checker, Draft, FREE_NUDGE_MVA, KnownPlans, Planned, ProvenPeriod, ProvenTriangulation,
     Receipt, Stage, least_use,
 };
+pub use claim::{Claim, Reach, Ways};
 pub use decoder::Decoder;
 pub use devices::{Devices, Spent, follow_curves, lawful};
 pub use energy::{

@@ -123,7 +123,7 @@ impl Course<'_> {
             .then(|| Carried {
                 outputs: blends.iter().map(|it| it.outputs.clone()).collect(),
                 ends,
-                failure: None,
+                ..Carried::default()
             })
     }
 }

@@ -12,7 +12,7 @@ use crate::lapse::proved_day;
 use crate::search::{Spot, Weights};
 
 /// Where a device stood at the proof: among the devices, and among the stores.
-type Place = (usize, Option<usize>);
+pub type Place = (usize, Option<usize>);
 
 /// Each of the day's devices' place in the evidence, or `None` if the devices are unchanged.
 pub fn places(day: &Day, evidence: &Evidence) -> Option<Vec<Option<Place>>> {

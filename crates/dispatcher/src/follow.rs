@@ -4,13 +4,13 @@ use certificate::{ALLOWED_MISS, Breach, Devices, Evidence, Failure, Flows, LANES
 use grid::{Complex, Day};
 
 use crate::afresh::Afresh;
-use crate::blender::{self, Opened, Stand};
+use crate::blender::{self, Opened, Place, Stand};
 use crate::fit_stores;
 use crate::lane::{self, Lane};
-use crate::lapse::Change;
+use crate::lapse::{self, Change};
 use crate::mending::Mending;
 use crate::trim::Anchor;
-use crate::{Carried, Outputs, Pause, Request};
+use crate::{Carried, NO_PAUSE, Outputs, Pause, Request};
 
 const REACH: &str = "the reach of its devices";
 
@@ -24,6 +24,8 @@ pub struct Course<'a> {
     pub voltages: &'a [f64],
     /// The share of its proved power that a plant may lack, without the exchange having to make up for it.
     pub overlooked: f64,
+    /// The day that was proved, if a period whose loads it foresaw need only make its setpoint with that day's.
+    pub foreseen: Option<&'a Day>,
     /// The blend that each period [keeps](Course::anchors), if any.
     pub anchors: &'a [Option<Anchor>],
     /// Whether devices may leave the blends, where those fail.
@@ -55,16 +57,40 @@ impl Try {
             outputs: self.outputs,
             ends: self.ends,
             failure,
+            gave_up: false,
         }
     }
 }
 
-impl Course<'_> {
+impl<'a> Course<'a> {
+    /// By the proof's blends alone.
+    pub fn new(
+        day: &'a Day,
+        evidence: &'a Evidence,
+        setpoints: &'a [Vec<f64>],
+        voltages: &'a [f64],
+    ) -> Self {
+        Self {
+            day,
+            evidence,
+            setpoints,
+            voltages,
+            overlooked: 0.0,
+            foreseen: None,
+            anchors: &[],
+            mends: false,
+            blended: None,
+            changes: &[],
+            roomy_from: day.periods,
+            pause: None,
+        }
+    }
+
     /// Aims at the setpoints, and judges the result by `exchanges`. Returns the outputs up to the
     /// first period that fails.
     ///
-    /// If plants have lost power within the stated error, and nothing can make up for it, the
-    /// exchange may rise by what they lack.
+    /// If the forecast has moved within the stated errors, and nothing can make up for it, the
+    /// exchange may move with it.
     pub fn follow(&self, exchanges: &[[f64; 2]]) -> Carried {
         // The proved powers are rounded.
         let error = self.day.forecast_error.solar * (1.0 + 1e-5);
@@ -75,21 +101,47 @@ impl Course<'_> {
         };
         let mut best = self.follow_once(exchanges);
         for &(overlooked, mends) in others {
-            if best.failure.is_none() {
-                break;
-            }
             let other = Self {
                 overlooked,
                 mends,
                 ..*self
-            }
-            .follow_once(exchanges);
-            // A later period that fails either way must not take the earlier ones with it.
-            if other.outputs.len() > best.outputs.len() {
-                best = other;
+            };
+            best = best.or(|| other.follow_once(exchanges));
+        }
+        let is_foreseen = |it: &Change| matches!(it, Change::Foreseen(_));
+        if best.failure.is_some()
+            && self.changes.iter().any(is_foreseen)
+            && let Some(proved) = lapse::proved_day(self.evidence)
+        {
+            for mends in [false, true] {
+                let other = Course {
+                    overlooked: error * f64::from(may_overlook),
+                    foreseen: Some(&proved),
+                    mends,
+                    ..*self
+                };
+                best = best.or(|| other.follow_once(exchanges));
             }
         }
         best
+    }
+
+    /// A period's witnesses, with the figures that its blends are aimed by.
+    pub fn open<'b>(
+        &self,
+        places: Option<&'b [Option<Place>]>,
+        page @ (period, _): (usize, &'b mut Vec<u8>),
+    ) -> Option<Opened<'b>>
+    where
+        'a: 'b,
+    {
+        let mut opened = Opened::new(self.day, self.evidence, places, page, self.overlooked)?;
+        if let (Some(proved), Some(Change::Foreseen(_))) = (self.foreseen, self.changes.get(period))
+        {
+            let then = proved.period_on_forecast(period);
+            (opened.figures.fixed, opened.figures.responses) = (then.fixed, then.responses);
+        }
+        Some(opened)
     }
 
     /// Tries `follow`, and then the same with each store's blends read at the efficiency that was proved.
@@ -97,21 +149,18 @@ impl Course<'_> {
     /// A frame allows a store energy. So at a new efficiency a blend keeps its energy and changes its
     /// power, though the power that was proved may fit as well.
     pub fn or_as_proved(&self, follow: impl Fn(&Course) -> Carried) -> Carried {
-        let own = follow(self);
-        let proved = (own.failure.as_ref())
-            .and_then(|_| blender::with_proved_efficiencies(self.day, self.evidence));
-        let other = proved.map(|day| {
-            follow(&Course {
-                blended: Some(&day),
+        follow(self).or(|| {
+            let proved = blender::with_proved_efficiencies(self.day, self.evidence)?;
+            Some(follow(&Course {
+                blended: Some(&proved),
                 ..*self
-            })
-        });
-        (other.filter(|it| it.outputs.len() > own.outputs.len())).unwrap_or(own)
+            }))
+        })
     }
 
     /// Mends the cheapest outputs that the stores' proved efficiencies give, if those have changed.
     /// They may still fit where no blend does.
-    pub fn follow_former_outputs(&self, exchanges: &[[f64; 2]]) -> Option<Outputs> {
+    pub fn follow_former_outputs(&self, exchanges: &[[f64; 2]]) -> Option<Carried> {
         let proved = blender::with_proved_efficiencies(self.day, self.evidence)?;
         let former = Course {
             day: &proved,
@@ -119,7 +168,7 @@ impl Course<'_> {
         };
         let blends = former.follow_exactly(exchanges).whole().ok()?;
         let starts = former.cheapest(exchanges, blends);
-        Mending::follow(self, exchanges, &starts).whole().ok()
+        Some(Mending::follow(self, exchanges, &starts))
     }
 
     /// With `mends`, it turns to mending only where blends alone don't get through.
@@ -129,10 +178,7 @@ impl Course<'_> {
             ..*self
         }
         .follow_once(exchanges);
-        let mended = (self.mends && blended.failure.is_some()).then(|| self.follow_once(exchanges));
-        mended
-            .filter(|it| it.outputs.len() > blended.outputs.len())
-            .unwrap_or(blended)
+        blended.or(|| self.mends.then(|| self.follow_once(exchanges)))
     }
 
     /// The cheapest outputs at its voltages, given some that are `known` to make the exchanges there.
@@ -140,6 +186,7 @@ impl Course<'_> {
         let request = Request {
             voltage: self.voltages[0],
             is_running: false,
+            pause: self.pause.unwrap_or(NO_PAUSE),
             ..Request::new(self.day, exchanges, Some(self.evidence))
         };
         request.cheapest(&known, None).unwrap_or(known)
@@ -208,7 +255,7 @@ impl Course<'_> {
                 .copied()
                 .zip(&mut buffers)
                 .map(|page @ (period, _)| {
-                    Opened::new(day, evidence, places.as_deref(), page, self.overlooked)
+                    self.open(places.as_deref(), page)
                         .ok_or_else(|| damaged(period))
                 });
             let opened = opened.collect::<Result<Vec<_>, _>>()?;
@@ -296,7 +343,7 @@ impl Course<'_> {
         exchanges: &[[f64; 2]],
         done: &mut Try,
     ) -> Result<(), Failure> {
-        let asked = (self.overlooked > 0.0).then(|| {
+        let asked = (self.overlooked > 0.0 || self.foreseen.is_some()).then(|| {
             let asked = Vec::from_iter(lanes.iter().map(|it| it.outputs.clone()));
             for (period, lane) in (first..).zip(&mut *lanes) {
                 let devices = self.day.devices.iter().zip(self.day.period(period).p_max);
@@ -313,7 +360,13 @@ impl Course<'_> {
             .map(|all| Vec::from_iter(lanes.iter().zip(all).map(|it| (it.0.figures, &it.1[..]))));
         let setpoints = (exchanges[first..].iter().zip(&*lanes))
             .map(|(&[p, q], lane)| (Complex::new(p, q), lane.tolerance_mva()));
-        let given = Vec::from_iter(lanes.iter().map(Lane::case));
+        let newest = self.foreseen.map(|_| {
+            Vec::from_iter((first..first + lanes.len()).map(|it| self.day.period_on_forecast(it)))
+        });
+        let mut given = Vec::from_iter(lanes.iter().map(Lane::case));
+        for (case, figures) in given.iter_mut().zip(newest.iter().flatten()) {
+            case.0 = figures;
+        }
         let verdicts = flows.judge(&given, asked.as_deref(), &Vec::from_iter(setpoints));
         let results = verdicts.into_iter().zip(spent);
         for ((period, lane), (verdict, spent)) in (first..).zip(lanes).zip(results) {

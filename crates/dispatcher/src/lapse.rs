@@ -1,7 +1,7 @@
 //! How much of a summary's proof is left, once the area's input has changed.
 
 use certificate::Evidence;
-use grid::{Basis, Complex, Day, Period};
+use grid::{Basis, Complex, Day, Period, Response};
 
 /// Files round their figures by less than this share.
 const ROUNDED: f64 = 1e-5;
@@ -11,7 +11,7 @@ const ROUNDED: f64 = 1e-5;
 pub enum Change {
     /// At most in the stores' energy, so the proof covers its blends.
     Energy,
-    /// By no more than the stated errors, which its room was set aside for.
+    /// Only in its forecast, and by no more than the stated errors, which its room was set aside for.
     Foreseen(Vec<ErrorLeft>),
     Unforeseen(Vec<ErrorLeft>),
 }
@@ -86,12 +86,16 @@ pub fn changes(day: &Day, evidence: &Evidence) -> Vec<Change> {
     let Some(proved) = proved_day(evidence).filter(|it| has_same_limits(it, day)) else {
         return vec![Change::Unforeseen(Vec::new()); day.periods];
     };
-    let of_period = |period| match period < proved.periods {
-        true => change(
-            (&proved, &proved.period(period)),
-            (day, &day.period(period)),
-        ),
-        false => Change::Unforeseen(Vec::new()),
+    let is_forecast = proved.has_equipment_of(day);
+    let of_period = |period| {
+        if period >= proved.periods {
+            return Change::Unforeseen(Vec::new());
+        }
+        let [then, now] = [&proved, day].map(|it| it.period(period));
+        match change((&proved, &then), (day, &now)) {
+            Change::Foreseen(left) if !is_forecast => Change::Unforeseen(left),
+            change => change,
+        }
     };
     (0..day.periods).map(of_period).collect()
 }
@@ -109,8 +113,22 @@ fn has_same_limits(one: &Day, other: &Day) -> bool {
 
 fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Change {
     let [before, after] = [then, now].map(|it| {
-        let doubts = (&it.uncertainty, &it.one_way_q, &it.shortfall, &it.responses);
-        (&it.fixed, &it.p_min, &it.p_max, doubts, &it.surplus)
+        // Every field is named, so that a new one can't go unweighed.
+        let Period {
+            fixed,
+            responses,
+            uncertainty,
+            one_way_q,
+            shortfall,
+            surplus,
+            firm_shortfall,
+            firm_cap,
+            p_min,
+            p_max,
+            plan: _,
+        } = it;
+        let doubts = (uncertainty, one_way_q, shortfall, surplus, firm_shortfall);
+        (fixed, responses, p_min, p_max, firm_cap, doubts)
     });
     let [reactive_then, reactive_now] = [proved, day].map(|day| {
         let devices = day.devices.iter();
@@ -124,11 +142,15 @@ fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Chang
     for (bus, _, swing) in proved.network.regulated_powers() {
         swings[bus] += swing;
     }
-    let (mut is_foreseen, mut losses) = (true, vec![0.0; then.fixed.len()]);
+    let mut is_foreseen = responses_follow_loads(day, then, now);
+    let mut losses = vec![0.0; then.fixed.len()];
     for (at, device) in day.devices.iter().enumerate() {
         let error = f64::from(device.kind.is_weather()) * day.forecast_error.solar;
         let lost = then.p_max[at] - now.p_max[at];
-        match lost <= (error + ROUNDED) * then.p_max[at].abs() {
+        // A blend follows a device's least up, and a machine's start, with no sign that it has moved.
+        let raised = now.p_min[at] - then.p_min[at];
+        let has_started = proved.devices[at].stops && then.p_max[at] <= 0.0 && lost < 0.0;
+        match lost.max(raised) <= (error + ROUNDED) * then.p_max[at].abs() && !has_started {
             true => losses[device.bus] += lost.max(0.0),
             false => is_foreseen = false,
         }
@@ -171,6 +193,23 @@ fn change((proved, then): (&Day, &Period), (day, now): (&Day, &Period)) -> Chang
         true => Change::Foreseen(left),
         false => Change::Unforeseen(left),
     }
+}
+
+/// Whether no bus's response has changed by more than its loads have. Two loads' changes may cancel
+/// in their sum, though only one of them follows the voltage.
+fn responses_follow_loads(day: &Day, then: &Period, now: &Period) -> bool {
+    let follows = |(before, after): (&Response, &Response)| {
+        let (bus, fixed) = (&day.network.buses[after.bus], then.fixed[after.bus]);
+        let most = (now.fixed[after.bus] - fixed).norm() + ROUNDED * fixed.norm();
+        let knees = before.ramps.iter().chain(&after.ramps);
+        let voltages = knees.flat_map(|it| it.ends).chain([bus.v_min, bus.v_max]);
+        let mut voltages = voltages.filter(|it| it.is_finite());
+        before == after
+            || before.bus == after.bus
+                && voltages.all(|v| (after.at(v) - before.at(v)).norm() <= most)
+    };
+    then.responses.len() == now.responses.len()
+        && then.responses.iter().zip(&now.responses).all(follows)
 }
 
 #[test]

@@ -33,7 +33,7 @@ pub use reserves::Reserves;
 
 use std::ops::ControlFlow;
 
-use certificate::{ALLOWED_MISS, Evidence, Failure};
+use certificate::{ALLOWED_MISS, Dispatch, Evidence, Failure};
 use grid::{Complex, Day};
 use summary::{Digest, Summary};
 
@@ -54,9 +54,27 @@ pub struct Carried {
     /// What the first period's become at the low and the high end of the band.
     pub ends: Option<[Vec<Complex>; 2]>,
     pub failure: Option<Failure>,
+    /// Whether the search stopped with ways left to try, so that the failure shows nothing.
+    pub gave_up: bool,
 }
 
 impl Carried {
+    /// If it has failed, whichever gets further. A later period that fails either way must not take the earlier ones with it.
+    fn or<T: Into<Option<Self>>>(self, other: impl FnOnce() -> T) -> Self {
+        let Some(other) = self.failure.as_ref().and_then(|_| other().into()) else {
+            return self;
+        };
+        let gave_up = self.gave_up || other.gave_up;
+        let best = match other.outputs.len() > self.outputs.len() {
+            true => other,
+            false => self,
+        };
+        Self {
+            gave_up: gave_up && best.failure.is_some(),
+            ..best
+        }
+    }
+
     fn whole(self) -> Result<Outputs, Failure> {
         self.failure.map_or(Ok(self.outputs), Err)
     }
@@ -145,17 +163,8 @@ pub fn dispatch_at(
         return Err(Refusal::Outside { period, mva });
     }
     let course = Course {
-        day,
-        evidence,
-        setpoints: &setpoints,
-        voltages,
-        overlooked: 0.0,
-        anchors: &[],
-        mends: false,
-        blended: None,
         changes: &lapse::changes(day, evidence),
-        roomy_from: day.periods,
-        pause: None,
+        ..Course::new(day, evidence, &setpoints, voltages)
     };
     let anchors = &course.anchors();
     let mut course = Course { anchors, ..course };
@@ -182,7 +191,10 @@ pub fn dispatch_at(
         // Trades across a tap's steps are judged on blends alone.
         let may_try = course.mends && apart.is_none() && !day.may_trade_across_steps();
         let found = may_try.then(|| course.follow_former_outputs(exchanges));
-        found.flatten().ok_or(failure)
+        found
+            .flatten()
+            .and_then(|it| it.whole().ok())
+            .ok_or(failure)
     };
     let (blends, is_cheap) = (outputs.or_else(former)?, course.may_be_cheap(exchanges));
     course.check_trade(exchanges, is_cheap)?;
@@ -254,26 +266,33 @@ fn carry(
         .iter()
         .map(|setpoint| [setpoint[0], setpoint[1]])
         .collect();
+    let middle = [day.middle_voltage()];
     let course = Course {
-        day,
-        evidence,
-        setpoints,
-        voltages: &[day.middle_voltage()],
-        overlooked: 0.0,
-        anchors: &[],
-        mends: false,
-        blended: None,
         changes: &lapse::changes(day, evidence),
         // The caller proves the first across the whole band, and may have to make do with less.
         roomy_from: 1,
         pause,
+        ..Course::new(day, evidence, setpoints, &middle)
     };
     let again = memory.and_then(|it| it.blends.with(|it| course.follow_again(it)));
-    again.unwrap_or_else(|| course.or_as_proved(|it| it.follow(&exchanges)))
+    let mending = Course {
+        mends: true,
+        ..course
+    };
+    again.unwrap_or_else(|| {
+        let carried = course.or_as_proved(|it| it.follow(&exchanges));
+        carried.or(|| mending.follow_former_outputs(&exchanges))
+    })
 }
 
 /// The same for the first period alone, whatever becomes of the rest.
 pub fn verify_first(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Carried {
     let first = setpoints.get(..1).unwrap_or_default();
     verify_while(&day.first_period(), &evidence.first_period(), first)
+}
+
+/// Outputs for the first period that follow the voltage, and make about its setpoint at each end of the band.
+pub fn steady(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Option<Dispatch> {
+    (day.band[0] < day.band[1]).then_some(())?;
+    Course::new(day, evidence, setpoints, &[day.middle_voltage()]).between_ends()
 }

@@ -17,8 +17,8 @@ use crate::{Carried, Reserves};
 /// The room for a proof is only an estimate, so mending tries these multiples of it.
 /// The last suit a forecast that has used much of its error.
 const ROOMS: [f64; 7] = [1.0, 0.85, 0.7, 2.0, 0.5, 0.25, 0.1];
-/// In the whole day. It bounds the time that a failure takes.
-const MOST_STEPS_BACK: usize = 48;
+/// In the whole day. It bounds the time that a failure takes, and lets any period of 96 go back to the first.
+const MOST_STEPS_BACK: usize = 96;
 /// What work in the background may [spend](Mender::may_spend) on a day. It is about one summary's of 2,000 buses.
 const MOST_WORK_AT_LEISURE: usize = 20_000_000;
 /// Of the search for the least preparation.
@@ -69,6 +69,7 @@ impl Mending<'_> {
                 furthest = own.done.clone().until(Some(failure));
             }
             let Some(wish) = own.wish.take() else { break };
+            furthest.gave_up = steps_back == MOST_STEPS_BACK;
             own.wishes.set(period, wish);
             own.done.outputs.pop();
             own.devices.pop();

@@ -4,16 +4,33 @@
 use std::array::from_fn;
 
 use crate::circuit::Travel;
-use crate::{Complex, Day, Period, PowerFlow};
+use crate::{Complex, Day, Flexible, Period, PowerFlow, Response};
 
 /// Half of the 1 kVA by which any exchange may pass a limit.
 const FREE_CURVE_MVA: f64 = 5e-4;
 /// Losses can't take an exchange to this many times the sum of all loads, devices and shunts.
 const FAR: f64 = 4.0;
+/// A curve moves the losses too.
+const WITH_LOSSES: f64 = 1.1;
 /// The taps are judged to within the drop that those 1 kVA cause.
 const FREE_TRADE_MVA: f64 = 1e-3;
 /// The taps are judged in this many directions of forecast error, which leave out 0.5% of it.
 const ERROR_DIRECTIONS: u8 = 32;
+
+/// How far below and above the first of some flows the others take P, and then Q. Each flow has what is
+/// drawn [by busbar](Day::by_busbar), and each split busbar may stand at its own worst.
+pub fn swing(drawn: &[Vec<Complex>]) -> [[f64; 2]; 2] {
+    let mut swing = [[0.0_f64; 2]; 2];
+    for (busbar, middle) in drawn[0].iter().enumerate() {
+        for (axis, ways) in swing.iter_mut().enumerate() {
+            let moves = drawn.iter().map(|it| it[busbar] - middle);
+            let moves = moves.map(|it| [it.re, it.im][axis]);
+            ways[0] -= moves.clone().fold(0.0, f64::min);
+            ways[1] += moves.fold(0.0, f64::max);
+        }
+    }
+    swing
+}
 
 impl Day {
     /// For each device, the place of its busbar among the split ones. Any other counts as the first's.
@@ -164,6 +181,33 @@ impl Day {
         room
     }
 
+    /// About how far the knees of curves may take P and Q off the setpoint within the band, in MVA. Outputs
+    /// follow a straight line in the voltage, and can't undo that. `None` on a day with no such curve.
+    pub fn band_bend(&self, figures: &Period) -> Option<[f64; 2]> {
+        let [low, high] = self.band;
+        (low < high && figures.has_ramps()).then_some(())?;
+        let [least, most] = [(0, &figures.p_min), (1, &figures.p_max)].map(|(end, powers)| {
+            let devices = self.devices.iter().zip(powers);
+            let output = |(it, &p): (&Flexible, _)| Complex::new(p, [it.q_min, it.q_max][end]);
+            self.solve(
+                figures,
+                &Vec::from_iter(devices.map(output)),
+                self.band[end],
+            )
+        });
+        let bend = |response: &Response| {
+            let bus = &self.network.buses[response.bus];
+            let at = |flow: &(Complex, Vec<Complex>)| flow.1[response.bus].norm();
+            let from = least.as_ref().map_or(0.0, at).max(bus.v_min);
+            let to = most.as_ref().map_or(f64::MAX, at).min(bus.v_max);
+            let [flattest, steepest] = response.slopes([from.min(to), to.max(from)]);
+            // It is worst with the knee in the middle.
+            (steepest - flattest) * (high - low) / 4.0
+        };
+        let sum = figures.responses.iter().map(bend).sum::<Complex>();
+        Some([sum.re, sum.im].map(|it| WITH_LOSSES * it * self.network.base_mva))
+    }
+
     /// What each busbar draws at the band's ends and its middle, with the plants off and at their most.
     /// A proof is kept while the plan changes, so this mustn't depend on the plan.
     fn across_band(&self, period: usize) -> [[Option<Vec<Complex>>; 3]; 2] {
@@ -188,17 +232,35 @@ impl Day {
 
     /// The same for any period, in the time of one.
     pub fn may_ever_near_exchange_limit(&self) -> bool {
+        self.periods > 0 && self.may_near_exchange_limit_at(&self.peaks())
+    }
+
+    /// No exchange that keeps the voltage limits is larger, in any period. The interface's current is at
+    /// most the sum of all others, so losses add no more than the ratio of the voltages does.
+    pub fn most_exchange_mva(&self) -> f64 {
+        let lowest = self.network.buses.iter().map(|it| it.v_min);
+        let ratio = self.band[1] / lowest.fold(self.band[0], f64::min);
+        let error = self.forecast_error.load.max(self.forecast_error.solar);
+        ratio * (1.0 + error) * self.gross_mva(&self.peaks(), |it| it.norm())
+    }
+
+    fn peaks(&self) -> Vec<f64> {
         let mut peaks = vec![0.0; self.profiles.first().map_or(0, Vec::len)];
         for (column, own) in self.profiles.iter().flat_map(|row| row.iter().enumerate()) {
             peaks[column] = own.abs().max(peaks[column]);
         }
-        self.periods > 0 && self.may_near_exchange_limit_at(&peaks)
+        peaks
     }
 
     fn may_near_exchange_limit_at(&self, profiles: &[f64]) -> bool {
         let Some(nearest) = self.exchange.sides().map(|it| it.1).reduce(f64::min) else {
             return false;
         };
+        nearest < FAR * self.gross_mva(profiles, |it| it.l1_norm())
+    }
+
+    /// The sum of the `size` of all loads, devices and shunts.
+    fn gross_mva(&self, profiles: &[f64], size: fn(Complex) -> f64) -> f64 {
         let network = &self.network;
         let loads = self.loads.iter().map(|it| it.injection(profiles));
         let devices = self.devices.iter().map(|it| {
@@ -213,7 +275,7 @@ impl Day {
                 .iter()
                 .flat_map(|it| it.span(crate::limits::VOLTAGE)),
         );
-        let gross: f64 = (loads.chain(devices).chain(shunts).map(|it| it.l1_norm())).sum();
-        nearest < FAR * gross * network.base_mva
+        let gross: f64 = loads.chain(devices).chain(shunts).map(size).sum();
+        gross * network.base_mva
     }
 }

@@ -98,6 +98,17 @@ impl Curve {
         Self { points }
     }
 
+    /// The same curve, with a further point at `p` if it slopes there.
+    pub(crate) fn split_at(&mut self, p: f64) {
+        let next = self.points.partition_point(|it| it[0] < p);
+        if let Some(&[a, b]) = self.points.get(next.wrapping_sub(1)..next + 1)
+            && p < b[0]
+            && a[1] != b[1]
+        {
+            self.points.insert(next, [p, between(a, b, p)]);
+        }
+    }
+
     pub fn at(&self, p: f64) -> f64 {
         match self.points.partition_point(|it| it[0] < p) {
             0 => self.points[0][1],

@@ -204,6 +204,12 @@ impl Flexible {
         curve.map_or(least, |it| it.straight_from(most).max(least))
     }
 
+    /// Whether it is a battery with a plan of its own, and so can have [held](Store::held) energy. A charger's
+    /// state already counts from its plan.
+    pub fn may_hold_back(&self) -> bool {
+        self.kind == Kind::Battery && self.power.re != 0.0
+    }
+
     /// The most active power that it draws in any period.
     pub fn most_draw(&self) -> f64 {
         -self.p_min
@@ -545,18 +551,27 @@ impl Day {
         self.profiles == other.profiles
     }
 
-    pub(crate) fn wiring_digest(&self) -> [u8; 32] {
-        // It is of devices that have yet to meet a forecast.
-        let wired = self.devices.iter().map(|it| Flexible {
+    /// Whether both have the same loads and devices, with the same ratings and curves, whatever their forecasts.
+    pub fn has_equipment_of(&self, other: &Self) -> bool {
+        (&self.loads, &self.responders) == (&other.loads, &other.responders)
+            && self.wired_devices().eq(other.wired_devices())
+    }
+
+    /// Its devices before they meet a forecast.
+    fn wired_devices(&self) -> impl Iterator<Item = Flexible> {
+        self.devices.iter().map(|it| Flexible {
             stops: false,
             ..it.clone()
-        });
+        })
+    }
+
+    pub(crate) fn wiring_digest(&self) -> [u8; 32] {
         wiring_digest(
             &(
                 &self.network,
                 &self.exchange,
                 &self.loads,
-                Vec::from_iter(wired),
+                Vec::from_iter(self.wired_devices()),
             ),
             &self.responders,
         )

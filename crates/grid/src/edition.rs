@@ -189,6 +189,12 @@ impl AreaFiles {
         meaning: Meaning,
         conditions: &Conditions,
     ) -> crate::Result<Day> {
+        // Only the proof's own day says what its batteries had held back. That changes no limit.
+        let mut conditions = conditions.clone();
+        for store in proved.stores.iter().filter(|it| it.held != 0.0) {
+            let id = proved.devices[store.device].id.clone();
+            (conditions.held).insert(id, store.held * proved.network.base_mva);
+        }
         let read = |erring_taps| {
             // An archived file's spare columns can't be renamed.
             let meaning = Meaning {
@@ -197,7 +203,7 @@ impl AreaFiles {
                 comparison: proved.is_compared,
                 ..meaning
             };
-            Area::parse_as(self, meaning)?.day(conditions)
+            Area::parse_as(self, meaning)?.day(&conditions)
         };
         let mut day = read(meaning.erring_taps)?;
         if day.network.regulators != proved.network.regulators {
@@ -205,6 +211,13 @@ impl AreaFiles {
         }
         if day.is_cut() && !proved.is_cut() {
             day.devices.iter_mut().for_each(|it| it.whole_range = None);
+            day.wiring = day.wiring_digest();
+        }
+        // The same curves, before droops were split.
+        let mut split = Vec::clone(&proved.responders);
+        crate::response::split_droops(&mut split);
+        if split == *day.responders {
+            day.responders = proved.responders.clone();
             day.wiring = day.wiring_digest();
         }
         // Which stretch of a curve to offer.

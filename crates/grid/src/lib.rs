@@ -49,6 +49,7 @@ mod text;
 pub use area::{
     Area, AreaFiles, Conditions, DEVICE_COLUMNS, Doubt, ForecastError, Settings, Survey,
 };
+pub use band::swing;
 pub use batch::BusLoads;
 pub use circuit::StatedRegulator;
 pub use comparison::{Ladder, Opened};

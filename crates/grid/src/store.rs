@@ -24,8 +24,19 @@ pub struct Store {
     /// The planned active power, clipped so that it keeps the power and energy limits.
     #[serde(skip)]
     pub plan: Vec<f64>,
+    /// How much more a battery holds than it would if nobody had asked anything of it. Its plan doesn't count on that.
+    // Digests of days with none stay as they were.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub held: f64,
+    /// What it would then hold after the first period.
+    #[serde(skip)]
+    unasked: f64,
     /// The three series follow from these, the device and its profiles, so a digest can skip them.
     pub(crate) limits: EnergyLimits,
+}
+
+fn is_zero(energy: &f64) -> bool {
+    *energy == 0.0
 }
 
 /// The limits on a battery's charge, or on how far a charger is ahead of its plan.
@@ -61,7 +72,7 @@ impl Store {
     pub(crate) fn new(
         (index, device): (usize, &Flexible),
         efficiency: f64,
-        energy: f64,
+        [energy, held]: [f64; 2],
         limits: EnergyLimits,
         series: &[Vec<f64>],
     ) -> Self {
@@ -73,6 +84,8 @@ impl Store {
             device: index,
             efficiency,
             energy,
+            held,
+            unasked: energy,
             energy_min: vec![limits.least; periods],
             energy_max: vec![limits.most; periods],
             plan: plan.collect(),
@@ -91,9 +104,21 @@ impl Store {
             store.fit_bounds(&ranges);
         }
         if !may_idle || device.power.re != 0.0 {
-            store.fit_plan(&ranges);
+            // A plan that was clipped by the real charge alone would give held energy again in every cycle.
+            let unasked = (energy - held).min(limits.most.max(energy));
+            let unasked = unasked.max(limits.least.min(energy));
+            store.fit_plan(unasked, &ranges);
+            store.unasked = unasked - store.drain(store.plan[0]);
+            if unasked != energy {
+                store.fit_plan(energy, &ranges);
+            }
         }
         store
+    }
+
+    /// What [`Self::held`] is after a first period in which the store gains nothing.
+    pub fn held_if_idle(&self) -> f64 {
+        self.energy - self.unasked
     }
 
     /// The energy that giving `p` for one period takes out of the store.
@@ -147,8 +172,7 @@ impl Store {
     }
 
     /// Clips the plan to the energy bounds and each period's range of output, first period first.
-    fn fit_plan(&mut self, ranges: &[(f64, f64)]) {
-        let mut energy = self.energy;
+    fn fit_plan(&mut self, mut energy: f64, ranges: &[(f64, f64)]) {
         for (period, &(least, most)) in ranges.iter().enumerate() {
             let mut p = self.plan[period].max(least).min(most);
             let (lowest, highest) = (self.energy_min[period], self.energy_max[period]);

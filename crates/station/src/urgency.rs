@@ -6,7 +6,7 @@ pub enum Urgency {
     Verification,
     /// It takes milliseconds, and holds up the outputs or the fallback.
     Errand,
-    /// A coarse summary, for an area whose full one might miss the gate.
+    /// A coarse summary, for an area whose full one might miss the gate. Or outputs on which a summary will rest.
     Stopgap,
     /// The area would fall back if the gate closed now.
     FirstSummary,

@@ -19,7 +19,7 @@ def hold_at(x, period, p_mw):
 
 
 def check():
-    x = yard.site([battery("a", 2, 0.6, 0.35)], load={0: 0.9})
+    x = yard.site([battery("a", 2, 0.6, 0.35)], load={0: 0.9}, toml=yard.settings(load=0, solar=0))
     x.load |= {1: 3.2, 2: 3.2}
     x.forecast()
     x.flexgate("admin", "hold", "t", "--note", "a fixed exchange")

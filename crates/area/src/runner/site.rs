@@ -27,6 +27,8 @@ use super::{StationRunner, lock};
 
 /// How long a verification waits for the outputs of the periods before its own.
 const CATCHING_UP: Duration = Duration::from_secs(10);
+/// The same for a summary.
+const SETTLING: Duration = Duration::from_secs(5);
 /// How long a pass's outputs may wait for other areas' verifications, if their period is this far off.
 const GIVING_WAY: Duration = Duration::from_secs(2);
 const NOTICE: Duration = Duration::from_secs(30);
@@ -177,6 +179,7 @@ impl StationRunner {
 
         let like = self.studied.borrow().clone().map(|it| it.0);
         let rest = self.step(|state| {
+            state.check_meter()?;
             let case = state.case_to_follow(setting, like.as_ref());
             case.map(|it| state.rest_of(it, setting.is_live))
         });
@@ -198,9 +201,10 @@ impl StationRunner {
         match search::verify(&rest, orders) {
             (checked, None) => Ok(checked.expect("a pass has outputs")),
             (checked, Some(rejection)) => {
-                checked
-                    .into_iter()
-                    .for_each(|it| self.post.send(Event::Failed(it.into())));
+                if let Some(checked) = checked {
+                    let verdict = rejection.verification.verdict;
+                    self.post.send(Event::Failed(checked.into(), verdict));
+                }
                 Err(rejection)
             }
         }
@@ -352,10 +356,18 @@ impl Site for StationRunner {
         case: &Case,
         coarse: Option<oneshot::Sender<Proof>>,
     ) -> Result<Proof, String> {
+        let settled = async {
+            let (start, basis) = (case.day.start, self.ask(State::basis).await);
+            let settled = self.until(move |it| it.has_settled(start, basis));
+            _ = timeout(SETTLING, settled).await;
+        };
         let time = self.horizon.borrow().clock.time(self.now());
         let gate = self.studied.borrow().as_ref().and_then(|it| it.1);
         let to_gate = gate.and_then(|it| it.duration_since(time).try_into().ok());
-        let proof = self.solver.summarise(case.clone(), to_gate, coarse).await;
+        let proof = self
+            .solver
+            .summarise(case.clone(), to_gate, coarse, settled)
+            .await;
         if let Some((start, used)) = lock(&self.solver.quota_budget).to_save() {
             self.post.send(Event::Quota(start, used));
         }
@@ -371,6 +383,9 @@ impl Site for StationRunner {
         let (saved, uncertified) = match progress {
             Progress::Working => (None, None),
             Progress::Saved(saved) => {
+                if saved.quality == summary::Quality::Full && self.solver.note_full_saved() {
+                    self.changes.send_replace(());
+                }
                 self.pair.iter().for_each(|it| it.proofs.send_replace(()));
                 (Some(saved), None)
             }

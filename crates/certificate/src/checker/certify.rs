@@ -7,7 +7,7 @@ use super::{Checker, ProvenPeriod};
 use crate::energy::{self, Accounts, Gains, Layout, Offer};
 use crate::polygon::{Polygon, dot};
 use crate::spool::Blob;
-use crate::{Certified, Evidence, Facet, Frame, Rejected, Triangulation};
+use crate::{Certified, Claim, Evidence, Facet, Frame, Rejected, Triangulation};
 
 /// How far above the least `energy_use` of a period its bound may be.
 const USE_PRECISION: f64 = 2e-6;
@@ -63,6 +63,7 @@ impl Checker<'_> {
             encoded.digest(),
             frames[0],
             (pages, firm),
+            Claim::new(day, &summary.periods[0]),
             self.store_day(periods),
         );
         Ok(Certified {

@@ -1,21 +1,24 @@
-//! What a summary says of how far forecast error may move the exchange.
+//! What a summary says of how far forecast error, and curves that no outputs can undo, may move the exchange.
 
 use grid::Day;
 use summary::Miss;
 
 use super::ProvenTriangulation;
+use crate::Ways;
 
 /// Figures are multiples of this, in MVA, so that they pack into few bits.
 const STEP_MVA: f64 = 1.0 / 4096.0;
 
-/// `None` for an area that states no error.
+/// `None` for an area that states no error, and has no such curve.
 pub(super) fn miss(day: &Day, proven: &ProvenTriangulation) -> Option<Miss> {
-    let error = day.forecast_error;
-    if error == Default::default() {
-        return None;
-    }
+    let (error, bend) = (day.forecast_error, day.band_bend(&proven.figures));
+    let misses = match error == Default::default() {
+        true => bend.map(|_| Ways::default())?,
+        false => proven.misses,
+    };
     let up = |mva: f64| (mva / STEP_MVA).ceil() * STEP_MVA;
-    let [p_mw, q_mvar] = proven.misses.map(|ways| ways.map(up));
+    let [p_mw, q_mvar] =
+        [0, 1].map(|axis| misses[axis].map(|it| up(it + bend.unwrap_or_default()[axis])));
     // A bus's loads and plants may cancel here. That errs on the safe side, since the rest counts in full.
     let fixed: f64 = proven
         .figures

@@ -102,11 +102,12 @@ impl Prover {
         slices: &[Slice],
     ) -> Vec<verifier::Lines> {
         // A ramp that its plant can't reach is wholly below it or above it, and is then exactly flat.
+        // One in which its plant's range is a single point has no bend either, and is its own line.
         let (mut curves, mut firsts) = (Vec::new(), Vec::new());
         for (device, &least) in day.devices.iter().zip(&period.p_min) {
             firsts.push(curves.len());
-            let tops = device.curve.iter().flat_map(|it| it.knees().skip(1));
-            curves.extend(tops.map(|top| if top <= least { [1.0, 0.0] } else { [0.0, 1.0] }));
+            let ramps = (device.curve.iter()).flat_map(|it| it.knees().zip(it.knees().skip(1)));
+            curves.extend(ramps.map(|(foot, top)| [foot < least, top > least].map(f64::from)));
         }
         let blank = verifier::Lines {
             tangents: vec![Complex::ZERO; tree.rows.len()],

@@ -56,7 +56,12 @@ impl Evidence {
                 let [wiring, cycle] = parts.each_ref().map(|it| save(it).ok_or(DAMAGED));
                 let day = ([wiring?, cycle?], self.files);
                 let lists = compressed(&(&self.devices, patterns, firm, play));
-                postcard::to_extend(&(self.summary, stored.2, day, lists), header(VERSION))
+                let body = (self.summary, stored.2, day, lists);
+                // A reader that knows of no claim stops before it.
+                match &self.claim {
+                    Some(claim) => postcard::to_extend(&(body, claim), header(VERSION)),
+                    None => postcard::to_extend(&body, header(VERSION)),
+                }
             }
         };
         let mut bytes = bytes.expect("a vector accepts any bytes");
@@ -101,7 +106,9 @@ impl Evidence {
                 )
             }
         };
+        let has_claim = edition.is_none() && rest.len() > size_of::<Digest>();
         Ok(Self {
+            claim: has_claim.then(|| take(&mut rest)).transpose()?,
             day,
             files,
             summary,

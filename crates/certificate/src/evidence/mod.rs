@@ -13,7 +13,7 @@ use serde_bytes::Bytes;
 use summary::Digest;
 
 use crate::spool::Blob;
-use crate::{Frame, Patterns, Rejected};
+use crate::{Claim, Frame, Patterns, Rejected};
 pub use page::Page;
 
 const DAMAGED: Rejected = Rejected::Unreadable("it is damaged");
@@ -33,6 +33,8 @@ pub struct Evidence {
     firm: Vec<bool>,
     /// The frames' play. So is this.
     play: Arc<[f32]>,
+    /// That of its summary's first period. Releases before 0.7.0 kept none.
+    claim: Option<Claim>,
 }
 
 /// What it has of the day that it was proved for.
@@ -49,11 +51,13 @@ impl Evidence {
         summary: Digest,
         frame: &Frame,
         (pages, firm): (Vec<Blob>, Vec<bool>),
+        claim: Claim,
         stored_day: [Blob; 2],
     ) -> Self {
         Self {
             day: Kept::Day(stored_day),
             files: None,
+            claim: Some(claim),
             summary,
             devices: day
                 .devices
@@ -70,6 +74,10 @@ impl Evidence {
     /// That of the summary that it proves.
     pub fn digest(&self) -> Digest {
         self.summary
+    }
+
+    pub fn claim(&self) -> Option<Claim> {
+        self.claim
     }
 
     /// The id of each flexible device, and its index among the stores.

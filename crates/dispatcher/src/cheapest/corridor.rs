@@ -1,9 +1,12 @@
 //! The energies from which each store can give the rest of some series.
 
-use grid::{Complex, Day, Store};
+use grid::{Complex, Day, PERIOD_HOURS, Store};
 
 /// Per unit. Energies that are summed in another order differ by less.
 const ROUNDING: f64 = 1e-9;
+
+/// A day that leaves its plan by this share of the stores' energy is trading.
+const TRADING: f64 = 0.05;
 
 /// For each store and period, the least and the most energy after that period.
 pub struct Corridor {
@@ -18,6 +21,9 @@ pub struct Outlook {
     pub likely: Corridor,
     /// For outputs that are known to carry some periods.
     pub known: Corridor,
+    /// Each store's known P in the first period, if the day trades. It then counts on the stores being brought level,
+    /// and so does each later summary. Only the first period is ever followed, so unless that does its part the trade never comes.
+    pub levelling: Option<Vec<f64>>,
 }
 
 impl Outlook {
@@ -70,7 +76,18 @@ impl Outlook {
             likely.push(store, &outputs);
             known.push(store, of_store(index));
         }
-        Self { likely, known }
+        let asked = (0..periods).map(|it| (ups[it] - downs[it] + others[it]).abs() * PERIOD_HOURS);
+        let spans = day
+            .stores
+            .iter()
+            .map(|it| it.energy_max[0] - it.energy_min[0]);
+        let is_trading = day.stores.len() > 1 && asked.sum::<f64>() > TRADING * spans.sum::<f64>();
+        Self {
+            likely,
+            known,
+            levelling: is_trading
+                .then(|| (0..day.stores.len()).map(|it| of_store(it)[0]).collect()),
+        }
     }
 }
 

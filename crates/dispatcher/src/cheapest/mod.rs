@@ -105,7 +105,11 @@ impl<'a> Request<'a> {
             outputs.push(given.to_vec());
             stores.push(after);
         }
-        let mut are_steered = Vec::from_iter((0..periods).map(|it| self.is_brief && it > 0));
+        let is_steered = |period| match period {
+            0 => outlook.levelling.is_some(),
+            _ => self.is_brief,
+        };
+        let mut are_steered = Vec::from_iter((0..periods).map(is_steered));
         let (first, mut searched) = (outputs.len(), 0);
         // From a period that starts in the corridor, the known outputs are always left.
         let is_inside = |period: usize, stores: &[Devices]| {

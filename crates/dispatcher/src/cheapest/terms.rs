@@ -71,7 +71,12 @@ impl<'a> Terms<'a> {
     ) {
         offers.clear();
         for (index, device) in self.day.devices.iter().enumerate() {
-            let (plan, Price { up, down }) = (figures.plan[index], self.prices[index]);
+            let (mut plan, Price { up, down }) = (figures.plan[index], self.prices[index]);
+            if let (0, Some(at), Some(levelling)) =
+                (self.period, device.store, &self.outlook.levelling)
+            {
+                plan.re = levelling[at];
+            }
             let [least, most] = [powers[index][0], powers[index][1].max(powers[index][0])];
             let q_range = device.q_range_at(plan.re, figures.p_max[index]);
             // A curve sets its Q afterwards, and keeps its rating.

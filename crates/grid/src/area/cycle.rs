@@ -61,10 +61,11 @@ impl Area {
                     (energy, limits.narrowed(energy, spread.map(|it| it / base)))
                 }
             };
+            let held = (conditions.held.get(&device.id)).filter(|_| devices[place].may_hold_back());
             Store::new(
                 (place, &devices[place]),
                 device.efficiency,
-                energy,
+                [energy, held.map_or(0.0, |it| it / base)],
                 limits,
                 &series,
             )

@@ -138,6 +138,9 @@ pub struct Conditions {
     /// leave that much room. The stored form is older than this, so whoever stores it must add it.
     #[serde(skip)]
     pub spreads: BTreeMap<String, [f64; 2]>,
+    /// By device id, in MWh, as [`Store::held`](crate::Store::held). A stored day has it.
+    #[serde(skip)]
+    pub held: BTreeMap<String, f64>,
 }
 
 impl Conditions {
@@ -153,6 +156,7 @@ impl Conditions {
             out_of_service: BTreeSet::new(),
             stores: BTreeMap::new(),
             spreads: BTreeMap::new(),
+            held: BTreeMap::new(),
         }
     }
 }

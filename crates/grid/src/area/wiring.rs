@@ -132,6 +132,9 @@ impl Area {
         let is_split = !energised.split_busbars.is_empty();
         let is_compared = self.circuit.meaning.comparison
             && crate::comparison::choose((&network, is_split), &responders, &mut devices);
+        if is_compared {
+            response::split_droops(&mut responders);
+        }
         let presumed = |links: &[usize]| {
             let links = links.iter().map(|&at| &self.circuit.links[at]);
             let links = links.filter(|it| it.changes_taps(0) && it.drive == Drive::Presumed);

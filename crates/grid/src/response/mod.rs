@@ -9,7 +9,7 @@ mod rule;
 mod uncut;
 
 use crate::{Complex, Period};
-pub(crate) use placing::{STUB_NAME, measure_feedback, place};
+pub(crate) use placing::{STUB_NAME, measure_feedback, place, split_droops};
 pub(crate) use responder::Responder;
 pub use rule::Rule;
 

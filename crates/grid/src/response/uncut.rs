@@ -42,7 +42,7 @@ impl Day {
                 *it = Store::new(
                     (index, &device),
                     it.efficiency,
-                    it.energy,
+                    [it.energy, it.held],
                     it.limits,
                     &series,
                 );

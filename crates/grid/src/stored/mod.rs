@@ -222,6 +222,10 @@ impl Day {
             "store.energy",
             &Vec::from_iter(stores.iter().map(|it| &it.energy)),
         );
+        cycle.put(
+            "store.held",
+            &Vec::from_iter(stores.iter().map(|it| &it.held)),
+        );
         Table::put(
             &mut cycle,
             "store",
@@ -239,7 +243,7 @@ impl StoredDay {
         let is_of_energy = |name: &str| {
             matches!(
                 name,
-                "store.energy" | "store.least" | "store.least_at_end" | "store.most"
+                "store.energy" | "store.held" | "store.least" | "store.least_at_end" | "store.most"
             )
         };
         let names = Columns::unpack(&self.0)?.differences(day.columns());
@@ -408,6 +412,7 @@ fn stores(
     let limits = EnergyLimits::take(columns, "store")?;
     let efficiencies = columns.take("store.efficiency", limits.len())?;
     let energies = columns.take("store.energy", limits.len())?;
+    let held = columns.take("store.held", limits.len())?;
     let column = |at: usize| Vec::from_iter(profiles.iter().map(|row| row[at]));
     let series = Vec::from_iter((0..profiles[0].len()).map(column));
     let store = |(at, device): (usize, (usize, &Flexible))| {
@@ -415,7 +420,7 @@ fn stores(
         Some(Store::new(
             device,
             efficiencies[at],
-            energies[at],
+            [energies[at], held[at]],
             limits,
             &series,
         ))

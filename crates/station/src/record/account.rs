@@ -81,6 +81,12 @@ impl Account {
         last.map(|it| it.1.clone()).unwrap_or_default()
     }
 
+    /// What a store gains in the period that starts then, in MWh.
+    pub fn gain_in(&self, start: Timestamp, id: &str) -> f64 {
+        let stretches = self.stretches_of(start);
+        total(id, stretches.map(|it| (passed(&it.0, it.0.end), &**it.1))).mwh
+    }
+
     /// Whether any store was to gain or lose in that time.
     pub fn has_gains(&self, span: Range<Timestamp>) -> bool {
         let mut within = self

@@ -9,6 +9,7 @@ mod control;
 mod earlier;
 pub mod gain;
 mod gauges;
+mod held;
 mod journal;
 mod lists;
 mod orders;
@@ -34,6 +35,7 @@ pub use arrivals::{Aged, Arrivals};
 pub use control::{Carriers, Control};
 use gain::Gains;
 pub use gauges::{Gauges, Source};
+pub use held::{Held, HeldEnergies};
 pub use journal::Journal;
 pub use lists::awaited_lists;
 pub use orders::{Duty, Orders, Schedule};
@@ -59,6 +61,14 @@ pub type Pins = BTreeMap<(String, String), grid::Identity>;
 
 /// By file: why it counts as refused since an upgrade, and the digest of the one that stood.
 pub type Refusals = BTreeMap<String, (String, Option<Digest>)>;
+
+/// That the meter contradicts the forecast.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Contradicted {
+    pub alarm: String,
+    /// Whether it shows power that the forecast lacks, and not just less of it.
+    pub shows_more: bool,
+}
 
 /// A full summary, and what it was proved for.
 #[derive(Serialize, Deserialize)]
@@ -87,6 +97,8 @@ pub struct Record {
     /// The rows that stand for each live period.
     pub told: BTreeMap<Timestamp, Arc<PeriodRows>>,
     pub account: Account,
+    pub held: Held,
+    pub contradicted: Option<Contradicted>,
     /// Until when outputs may have been made by a wrong clock, and so for another time left.
     pub mistimed_until: Timestamp,
     pub gauges: Arc<Gauges>,
@@ -176,6 +188,9 @@ pub enum Entry {
     Arrivals(Arc<Arrivals>),
     Cited(Vec<Citation>),
     Sheets(Vec<Arc<recall::Sheet>>),
+    /// After the period that begins then.
+    Held(Timestamp, Arc<HeldEnergies>),
+    Contradicted(Option<Contradicted>),
 }
 
 impl Entry {
@@ -198,6 +213,8 @@ impl Default for Record {
             orders: Vec::new(),
             told: BTreeMap::new(),
             account: Account::default(),
+            held: Held::default(),
+            contradicted: None,
             mistimed_until: Timestamp::MIN,
             gauges: Arc::default(),
             recall: Recall::default(),
@@ -240,6 +257,8 @@ impl Record {
             Entry::PeriodRows(start, Some(rows)) => drop(self.told.insert(start, rows)),
             Entry::PeriodRows(start, None) => drop(self.told.remove(&start)),
             Entry::Booked { start, from, gains } => self.account.book(start, from, gains),
+            Entry::Held(start, all) => self.held.set(start, all),
+            Entry::Contradicted(alarm) => self.contradicted = alarm,
             Entry::Gaps(gaps) => self.account.gaps = gaps,
             Entry::Mistimed(until) => self.mistimed_until = until,
             Entry::Summed(time) => self.account.sum_up(time),
@@ -308,6 +327,7 @@ impl Record {
             Entry::Switches(self.switches.clone()),
             Entry::Quota(self.quota.0, self.quota.1),
             Entry::Mistimed(self.mistimed_until),
+            Entry::Contradicted(self.contradicted.clone()),
             Entry::Gauges(self.gauges.clone()),
             Entry::Refusals(self.refusals.clone()),
             Entry::Cited(self.cited.clone()),
@@ -315,7 +335,7 @@ impl Record {
             Entry::Arrivals(self.arrivals.clone()),
             Entry::OwnSwitches(self.own_switches.clone()),
         ];
-        entries.extend(self.samples.entries());
+        entries.extend(self.samples.entries().chain(self.held.entries()));
         entries.extend(self.proved.clone().map(Entry::Proved));
         entries.extend(self.orders.iter().cloned().map(Entry::Orders));
         let told = self.told.iter();

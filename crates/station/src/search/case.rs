@@ -128,6 +128,7 @@ impl Case {
         matches!((&self.revision.value, &revision.value), (Ok(a), Ok(b)) if (a.files, &a.outages) == (b.files, &b.outages))
             && self.has_network_of(other)
             && self.has_spreads_of(other)
+            && self.conditions.held == other.held
             && own.len() == other.stores.len()
             && own.iter().zip(&other.stores).all(is_same)
     }

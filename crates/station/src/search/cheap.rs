@@ -1,9 +1,10 @@
 //! Puts the cheapest outputs in the place of those that have shown a schedule to be feasible.
 
+use certificate::Evidence;
 use dispatcher::{Memory, NO_PAUSE, Pause, Request};
 use grid::{Complex, Day};
 
-use super::first::{First, Grade};
+use super::{First, Promise};
 use crate::record::Schedule;
 
 /// The outputs of the periods after the first.
@@ -56,7 +57,7 @@ impl<'a> Cheap<'a> {
 
     /// For as many periods as are `known`. `None` if the first period has nothing cheaper.
     pub fn day(&self, day: &Day, known: &[Vec<Complex>]) -> Option<(First, Later)> {
-        split(day, self.seek(day, day.periods, known, None)?, known)
+        self.split(day, self.seek(day, day.periods, known, None)?, known)
     }
 
     /// For the first period alone, with a rough idea of what the others need.
@@ -67,7 +68,7 @@ impl<'a> Cheap<'a> {
             &self.schedule.setpoints,
         );
         let known = [vec![known.to_vec()], later].concat();
-        Some(split(day, self.seek(day, 1, &known, None)?, &known)?.0)
+        Some(self.split(day, self.seek(day, 1, &known, None)?, &known)?.0)
     }
 
     /// From where the `first` outputs leave the stores. `None` if those don't last for all periods that are `known`.
@@ -75,19 +76,21 @@ impl<'a> Cheap<'a> {
         let mut all = self.seek(day, day.periods, known, Some(&first.dispatch.middle))?;
         Some(all.split_off(1))
     }
+
+    fn split(&self, day: &Day, mut found: Later, known: &[Vec<Complex>]) -> Option<(First, Later)> {
+        let first = Some(found.remove(0)).filter(|it| *it != known[0])?;
+        let first = Promise::new(day, self.schedule).grant(first.into());
+        Some((first.ok()?, found))
+    }
 }
 
-/// The cheapest outputs that make the same exchange as `held`, for a period with no schedule after it.
-pub fn held(day: &Day, held: &First, exchange: [f64; 2]) -> Option<First> {
-    let known = [held.dispatch.middle.clone()];
-    let found = Request::new(day, &[exchange], None).cheapest(&known, None)?;
-    Some(split(day, found, &known)?.0)
-}
-
-fn split(day: &Day, mut found: Later, known: &[Vec<Complex>]) -> Option<(First, Later)> {
-    let first = Some(found.remove(0)).filter(|it| *it != known[0])?;
-    Some((
-        First::judged(day, first.into(), Grade::Scheduled).ok()?,
-        found,
-    ))
+/// Cheaper outputs that make the same exchange as `held`, for a period with no schedule after it.
+pub fn held(
+    day: &Day,
+    held: &[Complex],
+    exchange: [f64; 2],
+    evidence: Option<&Evidence>,
+) -> Option<Vec<Complex>> {
+    let mut found = Request::new(day, &[exchange], evidence).cheapest(&[held.to_vec()], None)?;
+    found.pop().filter(|it| it != held)
 }

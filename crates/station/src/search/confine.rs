@@ -22,4 +22,8 @@ impl Confine for Case {
         }
         case
     }
+
+    fn reach_mva(&self) -> f64 {
+        self.day.most_exchange_mva()
+    }
 }

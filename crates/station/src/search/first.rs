@@ -1,16 +1,15 @@
 //! Outputs for the first period, which is the one that is followed. They must keep every limit across
 //! the band and within the stated forecast errors. The summariser only proposes them.
 
-use certificate::{ALLOWED_MISS, Dispatch, Failure, Judge};
+use certificate::{Dispatch, Failure, Judge};
 use grid::{Complex, Day};
 
-use super::cheap;
 use super::plain::Plain;
 use crate::record::gain::{self, Gains};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Grade {
-    /// They make the schedule's exchange.
+    /// They make the schedule's exchange. Only a [`Promise`](super::Promise) grants this.
     Scheduled,
     /// They are the safest that the area has, for a setpoint that it can't promise.
     Safest,
@@ -24,6 +23,8 @@ pub struct First {
     /// The exchange, in MVA.
     pub made: Complex,
     pub grade: Grade,
+    /// How far scheduled outputs may take it beyond what the grid was told.
+    pub excess_mva: f64,
     /// What stands beside a dispatch that has ends.
     pub plain: Option<Box<Plain>>,
 }
@@ -35,17 +36,20 @@ pub struct Unheld {
 }
 
 impl First {
-    pub fn judged(day: &Day, dispatch: Dispatch, grade: Grade) -> Result<Self, Failure> {
+    /// As outputs that the area gives of its own accord.
+    pub(super) fn judged(day: &Day, dispatch: Dispatch, grade: Grade) -> Result<Self, Failure> {
+        debug_assert_ne!(grade, Grade::Scheduled);
         let made = judge(day, grade).keeps(&dispatch)?;
         Ok(Self {
             dispatch,
             made,
             grade,
+            excess_mva: 0.0,
             plain: None,
         })
     }
 
-    /// From the rows of a file, if they keep the limits. Only [`Self::again`] makes them scheduled.
+    /// From the rows of a file, if they keep the limits.
     pub fn as_written(day: &Day, dispatch: Dispatch, plain: Vec<Complex>) -> Option<Self> {
         let judged = |grade| Self::judged(day, dispatch.clone(), grade).ok();
         let mut first = judged(Grade::Safest).or_else(|| judged(Grade::Unsure))?;
@@ -105,82 +109,12 @@ impl First {
         (self.plain.as_ref()).map_or(&self.dispatch.middle, |it| &it.outputs)
     }
 
-    /// The same outputs, if they make `exchange` safely on another day with the same devices.
-    pub fn again(&self, day: &Day, exchange: [f64; 2]) -> Option<Self> {
-        let again = Self::judged(day, self.dispatch.clone(), Grade::Scheduled).ok()?;
-        (again.miss(exchange) <= ALLOWED_MISS).then(|| Self {
-            plain: self.plain.clone(),
-            ..again
-        })
-    }
-
     /// As outputs that the area gives of its own accord.
     pub fn unscheduled(mut self) -> Self {
         if self.grade == Grade::Scheduled {
-            self.grade = Grade::Safest;
+            (self.grade, self.excess_mva) = (Grade::Safest, 0.0);
         }
         self
-    }
-
-    /// From a proof's `blend`. One dispatch for the whole band is preferred, if it leaves the stores
-    /// where the later periods need them.
-    pub fn of_blend(day: &Day, blend: Dispatch, exchange: [f64; 2]) -> Result<Self, Failure> {
-        Self::judged(day, blend.middle.clone().into(), Grade::Scheduled).or_else(|_| {
-            let pinned = Self::with_stores_at(day, &blend.middle, exchange);
-            pinned.map_or_else(|| Self::judged(day, blend, Grade::Scheduled), Ok)
-        })
-    }
-
-    /// Outputs in which the stores give what they do in `outputs`, whatever the voltage. The area
-    /// doesn't know the voltage, so only then does it know what they will hold.
-    fn with_stores_at(day: &Day, outputs: &[Complex], exchange: [f64; 2]) -> Option<Self> {
-        let held = summariser::hold_quickly(&pinned(day, outputs), exchange).ok()?;
-        let held = Self::judged(day, held.outputs, Grade::Scheduled).ok();
-        held.filter(|it| it.miss(exchange) <= ALLOWED_MISS)
-    }
-
-    /// Others that make the same exchange, if that keeps the stores from following the voltage.
-    fn steadied(&self, day: &Day, exchange: [f64; 2]) -> Option<Self> {
-        let Dispatch { middle, ends } = &self.dispatch;
-        let [low, high] = ends.as_ref()?;
-        let varies = (day.stores.iter()).any(|it| low[it.device].re != high[it.device].re);
-        let mut tries = [middle, low, high].into_iter().filter(|_| varies);
-        tries.find_map(|it| Self::with_stores_at(day, it, exchange))
-    }
-
-    /// With no proof. A `blend` that has too little room for error is the last resort.
-    pub fn hold(day: &Day, exchange: [f64; 2], blend: Option<Dispatch>) -> Result<Self, Unheld> {
-        let failure = |limit: String, shortfall_mw| Failure {
-            period: 0,
-            limit,
-            shortfall_mw,
-        };
-        let held = summariser::hold(day, exchange)
-            .map_err(|it| failure(format!("its limits: {it}"), summariser::least_overload(day)));
-        match held.and_then(|held| Self::judged(day, held.outputs, Grade::Scheduled)) {
-            Ok(held) if held.miss(exchange) <= ALLOWED_MISS => {
-                let better = cheap::held(day, &held, exchange);
-                Ok((better.or_else(|| held.steadied(day, exchange))).unwrap_or(held))
-            }
-            Ok(held) => {
-                let Complex { re: p, im: q } = held.made;
-                let limit =
-                    format!("its limits: the nearest safe exchange is {p:.3} MW and {q:.3} Mvar");
-                Err(Unheld {
-                    failure: failure(limit, held.miss(exchange)).into(),
-                    safest: Some(held.unscheduled()),
-                })
-            }
-            Err(failure) => {
-                let unsure = |dispatch| Self::judged(day, dispatch, Grade::Unsure).ok();
-                let safest = (blend.and_then(unsure))
-                    .or_else(|| unsure(on_forecast(day, exchange)?.outputs));
-                Err(Unheld {
-                    failure: failure.into(),
-                    safest,
-                })
-            }
-        }
     }
 }
 
@@ -192,12 +126,6 @@ pub fn pinned(day: &Day, outputs: &[Complex]) -> Day {
         (store.energy_min[0], store.energy_max[0]) = (after, after);
     }
     pinned
-}
-
-/// What could be held with no room for error, if the area states any.
-fn on_forecast(day: &Day, exchange: [f64; 2]) -> Option<summariser::Held> {
-    let may_err = day.forecast_error != Default::default();
-    may_err.then(|| summariser::hold_on_forecast(day, exchange).ok())?
 }
 
 fn judge(day: &Day, grade: Grade) -> Judge<'_> {

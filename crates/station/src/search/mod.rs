@@ -5,10 +5,13 @@ mod cheap;
 mod confine;
 pub mod first;
 pub mod plain;
+mod promise;
 mod rehearsal;
 mod rest;
+mod tilt;
 mod verify;
 
+use std::cell::LazyCell;
 use std::sync::{Arc, Weak};
 
 use certificate::{ALLOWED_MISS, Dispatch, Failure, Judge};
@@ -19,6 +22,7 @@ pub use case::Case;
 use cheap::Cheap;
 pub use first::First;
 use first::{Grade, Unheld};
+pub use promise::Promise;
 pub use rehearsal::Rehearsal;
 pub use rest::Rest;
 pub use verify::{Checked, verify};
@@ -264,8 +268,7 @@ impl Search {
             return Found::default();
         }
         if schedule.duty == Duty::Watch && breach_on_plan(day).is_none() {
-            let exchange = [0, 1].map(|it| schedule.setpoints[0][it]);
-            let without_proof = || Some(*First::hold(day, exchange, None).err()?.failure);
+            let without_proof = || Some(*Promise::new(day, schedule).hold(None).err()?.failure);
             return Found::failed(None, carried.map_or_else(without_proof, |it| it.failure));
         }
         let carried = carried.unwrap_or_default();
@@ -281,17 +284,27 @@ impl Search {
     }
 
     fn first_period(&self, day: &Day, cheap: Cheap, carried: Carried) -> Found {
-        let exchange = [0, 1].map(|it| cheap.schedule.setpoints[0][it]);
+        let promise = Promise::new(day, cheap.schedule);
+        let exchange = promise.exchange;
         let (blend, known) = (blend_of(&carried), carried.outputs);
         let mut found = Found {
             first: None,
             later: known.iter().skip(1).cloned().collect(),
             failure: carried.failure,
         };
-        let again = || self.standing.as_ref()?.again(day, exchange);
+        let again = || promise.again(self.standing.as_ref()?);
+        let of_blend = LazyCell::new(|| blend.clone().map(|it| promise.of_blend(it)));
+        let stands = |own: &First| {
+            self.standing
+                .iter()
+                .any(|it| own.excess_mva <= it.slack_mva())
+        };
+        let is_true = |own: &First| {
+            own.keeps_claim() || !matches!(&*of_blend, Some(Ok(it)) if it.is_truer_than(own))
+        };
         // The next summary rests on where these leave the stores, so they stay for as long as they are right.
         if let Some(blend) = &blend
-            && let Some(first) = again()
+            && let Some(first) = again().filter(|it| stands(it) || is_true(it))
         {
             let apart = |it: &Store| {
                 (blend.middle[it.device].re - first.dispatch.middle[it.device].re).abs()
@@ -309,11 +322,11 @@ impl Search {
             true => cheap.day(day, &known),
             false => Some((cheap.first(day, &blend.middle)?, Vec::new())),
         });
-        if let Some((first, later)) = cheapest {
+        if let Some((first, later)) = cheapest.filter(|it| is_true(&it.0)) {
             (found.first, found.later) = (Some(first), later);
             return found;
         }
-        let cause = match blend.clone().map(|it| First::of_blend(day, it, exchange)) {
+        let cause = match Option::clone(&of_blend) {
             Some(Ok(first)) => {
                 found.later = cheap.after(day, &first, &known).unwrap_or(found.later);
                 found.first = Some(first);
@@ -324,7 +337,7 @@ impl Search {
         };
 
         // The proof's own dispatches are not the only way to make an exchange.
-        let (first, failure) = match again().map_or_else(|| First::hold(day, exchange, blend), Ok) {
+        let (first, failure) = match again().map_or_else(|| promise.hold(blend.clone()), Ok) {
             Ok(first) => (Some(first), cause.map(|it| Failure { period: 1, ..it })),
             Err(Unheld { failure, safest }) => {
                 let mut failure = cause.filter(|it| it.shortfall_mw > 0.0).unwrap_or(*failure);
@@ -368,8 +381,7 @@ impl Search {
         };
         let is_safe = |it: &First| it.is_safe(day) && it.is_safe(changed);
         let for_change = || {
-            let setpoint = &self.orders.schedule.as_ref()?.setpoints[0];
-            let held = First::hold(changed, [setpoint[0], setpoint[1]], None);
+            let held = Promise::new(changed, self.orders.schedule.as_ref()?).hold(None);
             let held = held.map_or_else(|it| it.safest, Some)?;
             Some(held.with_plain(changed, false)).filter(is_safe)
         };

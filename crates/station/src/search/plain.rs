@@ -41,8 +41,12 @@ impl Plain {
     /// the plant follows.
     pub fn beside(first: &First, day: &Day, judge: &Judge) -> Self {
         let (middle, exchange) = (&first.dispatch.middle, [first.made.re, first.made.im]);
-        let pinned = pinned(day, middle);
         let judged = |outputs| Self::judged(outputs, first, day, judge);
+        let own = judged(middle.clone());
+        if own.breaks.is_none() {
+            return own;
+        }
+        let pinned = pinned(day, middle);
         let days = || {
             [&pinned, day]
                 .into_iter()
@@ -74,7 +78,7 @@ impl Plain {
         let traced = days().flat_map(|day| summariser::least_breaking(day, judge, exchange));
         let others = traced.chain([safest_between(day, judge, &first.dispatch)]);
         let others = others.filter(|it| judge.check_devices(it).is_ok());
-        let all = [middle.clone()].into_iter().chain(others).map(judged);
+        let all = [own].into_iter().chain(others.map(judged));
         let harm = |it: &Self| match it.breaks {
             Some(_) => excess(day, judge, &it.outputs).max(f64::EPSILON),
             None => 0.0,
@@ -116,18 +120,12 @@ impl Plain {
 fn swing(day: &Day, judge: &Judge, outputs: &[Complex]) -> Option<[[f64; 2]; 2]> {
     day.exchange.sides().next()?;
     let at = |voltage| Some(day.by_busbar(&day.solve(judge.figures(), outputs, voltage)?));
-    let (low, high) = (at(day.band[0])?, at(day.band[1])?);
-    let mut room = [[0.0_f64; 2]; 2];
-    // Each split busbar may stand at its own worst.
-    for (busbar, middle) in at(day.middle_voltage())?.into_iter().enumerate() {
-        let [low, high] = [low[busbar], high[busbar]].map(|it| (it - middle) * SWING_MARGIN);
-        let parts = [[low.re, high.re], [low.im, high.im]];
-        for ([below, above], [low, high]) in room.iter_mut().zip(parts) {
-            *below -= low.min(high).min(0.0);
-            *above += low.max(high).max(0.0);
-        }
-    }
-    Some(room)
+    let drawn = [
+        at(day.middle_voltage())?,
+        at(day.band[0])?,
+        at(day.band[1])?,
+    ];
+    Some(grid::swing(&drawn).map(|ways| ways.map(|it| it * SWING_MARGIN)))
 }
 
 /// The safest outputs on the line between those for the ends.

@@ -10,8 +10,12 @@ use ledger::Verdict;
 
 use super::cheap::{Cheap, Later};
 use super::first::{First, Grade, Unheld, pinned};
-use super::{Decision, Found, RESTATED, Rest, SAFEST_STAND, Search, blend_of, breach_on_plan};
+use super::{
+    Decision, Found, Promise, RESTATED, Rest, SAFEST_STAND, Search, blend_of, breach_on_plan,
+};
 use crate::record::{Duty, Orders, gain};
+
+const GAVE_UP: &str = "the search for outputs gave up";
 
 /// Orders, with the outputs that their verification found, unless those need another search.
 pub type Checked = (Orders, Option<Decision>);
@@ -102,7 +106,8 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
         return unverifiable(&short);
     }
 
-    let exchange = [setpoints[0][0], setpoints[0][1]];
+    let promise = Promise::new(&day, schedule);
+    let exchange = promise.exchange;
     let failed = |failure: &Failure| {
         let (time, shortfall) = (day.time(failure.period), failure.shortfall_mw);
         let mut detail = match shortfall > 0.0 {
@@ -115,35 +120,47 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
         Rejection::new(Verdict::Failed, detail)
     };
     let (first, later) = match evidence {
-        None => (First::hold(&day, exchange, None), Vec::new()),
+        None => (promise.hold(None), Vec::new()),
         Some(evidence) => {
             let carried = dispatcher::verify_again(&day, evidence, setpoints, &rest.memory);
             let (blend, cheap) = (blend_of(&carried), Cheap::for_result(&day, schedule));
             let known = carried.outputs;
             match (blend, carried.failure) {
-                (_, None) if let Some((first, later)) = cheapest(rest, &day, cheap, &known) => {
-                    (Ok(first), later)
-                }
                 (Some(blend), None) => {
-                    let first = First::of_blend(&day, blend.clone(), exchange).map_err(|failure| {
-                        match First::hold(&day, exchange, Some(blend)) {
-                            // These leave the stores elsewhere than the later periods need them.
-                            Ok(held) => Unheld {
-                                failure: failure.into(),
-                                safest: Some(held.unscheduled()),
-                            },
-                            Err(unheld) => unheld,
+                    let in_time = |first| in_time(rest, evidence, setpoints, first);
+                    let with_later = |first: Result<First, Unheld>| {
+                        let later =
+                            (first.as_ref().ok()).and_then(|it| cheap.after(&day, it, &known));
+                        (first, later.unwrap_or_else(|| known[1..].to_vec()))
+                    };
+                    let truer = |own: &First| {
+                        let other =
+                            (!own.keeps_claim()).then(|| promise.of_blend(blend.clone()))?;
+                        in_time(other.ok().filter(|it| it.is_truer_than(own))?).ok()
+                    };
+                    let unheld = |failure: Failure| match promise.hold(Some(blend.clone())) {
+                        // These leave the stores elsewhere than the later periods need them.
+                        Ok(held) => Unheld {
+                            failure: failure.into(),
+                            safest: Some(held.unscheduled()),
+                        },
+                        Err(unheld) => unheld,
+                    };
+                    match cheapest(rest, &day, cheap, &known) {
+                        Some((own, _)) if let Some(other) = truer(&own) => with_later(Ok(other)),
+                        Some((first, later)) => (Ok(first), later),
+                        None => {
+                            let first = promise.of_blend(blend.clone()).map_err(unheld);
+                            with_later(first.and_then(in_time))
                         }
-                    });
-                    let first = first.and_then(|it| in_time(rest, evidence, setpoints, it));
-                    let later = first
-                        .as_ref()
-                        .ok()
-                        .and_then(|it| cheap.after(&day, it, &known));
-                    (first, later.unwrap_or_else(|| known[1..].to_vec()))
+                    }
                 }
                 (_, Some(failure)) if evidence.is_intact() => {
-                    let rejection = failed(&failure);
+                    let mut rejection = failed(&failure);
+                    if carried.gave_up {
+                        let detail = &rejection.verification.detail;
+                        rejection = Rejection::unverifiable(format!("{GAVE_UP}: {detail}"));
+                    }
                     schedule.duty = Duty::Watch;
                     let found = Found::failed(None, Some(failure));
                     let needs_none = breach_on_plan(&day).is_none();

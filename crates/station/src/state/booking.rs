@@ -301,9 +301,22 @@ impl State {
         let is_news = !self.record.account.has(start, from, &gains);
         if is_news {
             self.note(Entry::Booked { start, from, gains });
+            self.book_held(start);
             self.change();
         }
         is_news
+    }
+
+    /// Notes what a period's outputs keep in the batteries, beyond their plans.
+    fn book_held(&mut self, start: Timestamp) -> Option<()> {
+        let mut executions = self.steering.current().iter();
+        let execution = executions.find(|it| it.orders.start == start)?;
+        let (decision, record) = (execution.decision.as_ref()?, &self.record);
+        (decision.first.is_some() || record.told.contains_key(&start)).then_some(())?;
+        let day = &decision.case.as_ref().or(execution.case.as_ref())?.day;
+        let entry = (record.held).after(day, |id| record.account.gain_in(start, id))?;
+        self.note(entry);
+        Some(())
     }
 
     /// Sums up what no period from `start` on can have a reading from.

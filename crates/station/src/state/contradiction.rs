@@ -1,7 +1,8 @@
 //! Holds the newest meter reading against the exchange that the forecast, and the outputs that then stood, would make.
 //!
 //! Every pass rests on the forecast, and only the meter can show that to be far out. A reading can't say
-//! where in the network the difference lies, so it raises an alarm and changes no outputs.
+//! where in the network the difference lies, so it raises an alarm and changes no outputs. While it shows
+//! power that the forecast lacks, no schedule can be verified.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -14,10 +15,13 @@ use jiff::{SignedDuration, Timestamp};
 use super::State;
 use crate::inputs::Reading;
 use crate::outputs::Output;
-use crate::record::period_at;
+use crate::record::{Contradicted, Entry, period_at};
 
 /// A reading may be off by this many times what the stated errors can do.
 const FAR: f64 = 3.0;
+/// The share of all that loads and plants carry which stands in for the errors, where an area states none.
+/// Nothing then says how good its forecast is, so only a reading of about three times as much counts.
+const UNSTATED: f64 = 2.0 / FAR;
 /// And by this share of all that loads and plants carry, or of itself, and this much in MVA. That
 /// is for the meter's own error, and for a moment that is unlike its period's mean.
 const SLACK_SHARE: f64 = 0.05;
@@ -40,8 +44,8 @@ pub struct Contradiction {
     spells: VecDeque<Spell>,
     /// The basis at the last look.
     basis: u64,
-    /// With the time of its text.
-    alarm: Option<(String, Duration)>,
+    /// When this process last worded the record's alarm.
+    worded: Option<Duration>,
 }
 
 /// A time within one period, in which the switching and the outputs stayed the same.
@@ -65,21 +69,23 @@ struct Expected {
 }
 
 impl Expected {
-    /// `None` if the area states no error, or has no power flow.
+    /// `None` if there is no power flow.
     fn of(day: &Day, output: Option<&Output>) -> Option<Self> {
-        (day.forecast_error != Default::default()).then_some(())?;
         let (figures, base) = (day.period(0), day.network.base_mva);
         let ways = ways_to_follow(day, &figures, output);
         let cases = ways
             .iter()
             .flat_map(|it| day.band.map(|voltage| (&it[..], voltage)));
-        let gross = figures
+        let gross: f64 = figures
             .fixed
             .iter()
             .chain(&figures.plan)
             .map(|it| it.norm() * base)
             .sum();
-        let drift = drift_mva(day);
+        let drift = match day.forecast_error == Default::default() {
+            true => drift_mva(day) + UNSTATED * gross,
+            false => drift_mva(day),
+        };
         let own = |flow: Option<((Complex, _), _)>| {
             let made = flow?.0.0 * base;
             let ranges = [[made.re; 2], [made.im; 2]];
@@ -111,6 +117,12 @@ impl Expected {
         all.reduce(|a, b| Some(both(a?, b?)))?
     }
 
+    /// With every exchange between it and none. A meter that has died reads one of those.
+    fn or_less(self) -> Self {
+        let ranges = self.ranges.map(|[low, high]| [low.min(0.0), high.max(0.0)]);
+        Self { ranges, ..self }
+    }
+
     /// If a reading is off by more than this `share` of what it may be.
     fn alarm(&self, (time, [p, q]): Reading, share: f64) -> Option<String> {
         let [[p_min, p_max], [q_min, q_max]] = self.ranges;
@@ -124,7 +136,7 @@ impl Expected {
         ((read - near).norm() > share * (FAR * self.drift + slack)).then(|| {
             format!(
                 "the meter contradicts the forecast: it read {p:.3} MW and {q:.3} Mvar at {time}, where the forecast and the \
-                 outputs make {:.3} MW and {:.3} Mvar, and the stated errors allow {:.3} MVA more or less",
+                 outputs make {:.3} MW and {:.3} Mvar, and its errors allow {:.3} MVA more or less",
                 shown(near.re), shown(near.im), self.drift
             )
         })
@@ -221,21 +233,46 @@ impl State {
     pub(super) fn look_for_contradiction(&mut self, is_tick: bool) {
         if self.is_waiting() || self.heard.iter().any(|it| !it.is_live) {
             self.contradiction = Contradiction::default();
+            if !self.is_waiting() && self.record.contradicted.is_some() {
+                self.note(Entry::Contradicted(None));
+            }
         } else if self.is_ready() && (is_tick || self.contradiction.basis != self.basis) {
             let (mut own, now) = (std::mem::take(&mut self.contradiction), self.now.steady);
             self.note_spell(&mut own.spells);
-            let share = if own.alarm.is_some() { CLEARED } else { 1.0 };
-            let text = (self.expect_reading(&mut own.spells))
-                .and_then(|(it, reading)| it.alarm(reading, share));
-            let standing = own.alarm.take().filter(|it| now < it.1 + REWORDED_AFTER);
-            own.alarm = text.map(|text| standing.unwrap_or((text, now)));
+            // Only a reading that can be judged ends the alarm, and a restart brings none.
+            if let Some((expected, reading)) = self.expect_reading(&mut own.spells) {
+                let standing = self.record.contradicted.as_ref();
+                let stage = |it: Option<&Contradicted>| it.map(|it| it.shows_more);
+                let share = |stands| if stands { CLEARED } else { 1.0 };
+                let found = expected.alarm(reading, share(standing.is_some()));
+                let beyond =
+                    (expected.or_less()).alarm(reading, share(stage(standing) == Some(true)));
+                let shows_more = beyond.is_some();
+                let found = found.map(|alarm| Contradicted { alarm, shows_more });
+                let is_due = own.worded.is_none_or(|it| now >= it + REWORDED_AFTER);
+                if found.as_ref() != standing
+                    && (stage(found.as_ref()) != stage(standing) || is_due)
+                {
+                    own.worded = Some(now);
+                    self.note(Entry::Contradicted(found));
+                }
+            }
             own.basis = self.basis;
             self.contradiction = own;
         }
     }
 
     pub(super) fn remark_on_meter(&self) -> Option<String> {
-        Some(self.contradiction.alarm.as_ref()?.0.clone())
+        let own = (self.record.contradicted.as_ref()).filter(|_| !self.is_waiting());
+        Some(own?.alarm.clone())
+    }
+
+    /// Nothing says whether the meter or the forecast is right, so neither a pass nor a failure would be known.
+    pub fn check_meter(&self) -> Result<(), String> {
+        match &self.record.contradicted {
+            Some(it) if it.shows_more => Err(it.alarm.clone()),
+            _ => Ok(()),
+        }
     }
 
     fn note_spell(&self, spells: &mut VecDeque<Spell>) -> Option<()> {

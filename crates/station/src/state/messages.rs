@@ -53,7 +53,7 @@ pub enum Event {
     Active(u64, Duration),
     Time(Answers),
     /// A verification failed, and its result is about to be sent.
-    Failed(Box<Checked>),
+    Failed(Box<Checked>, ledger::Verdict),
     /// That result stands for this cycle, so a successor will take it to have had no outputs.
     Unverifiable(u64),
     /// The registry has a pass for these, or else they are a hold.

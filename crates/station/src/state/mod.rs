@@ -126,7 +126,7 @@ pub struct State {
     memory: Arc<dispatcher::Memory>,
     contradiction: contradiction::Contradiction,
     /// The verification that failed last, until its result is acknowledged.
-    failed: Option<Checked>,
+    failed: Option<(Checked, ledger::Verdict)>,
     output_writer: output_writer::OutputWriter,
     switching: switches::Switching,
     point_overlay: point_overlay::PointOverlay,
@@ -275,7 +275,7 @@ impl State {
         match event {
             // The agent's last words, after it was displaced.
             Event::Heard { .. }
-            | Event::Failed(_)
+            | Event::Failed(..)
             | Event::Decided(_)
             | Event::Quota(..)
             | Event::Proved(_)
@@ -314,8 +314,11 @@ impl State {
             Event::Unheeded(ties) => self.unheeded = Some(ties),
             Event::Voids(voids) => self.steering.voids = voids,
             Event::Time(answers) => self.take_time(&answers),
-            Event::Failed(checked) => self.failed = Some(*checked),
-            Event::Unverifiable(cycle) => drop(self.failed.take_if(|it| it.0.cycle == cycle)),
+            Event::Failed(checked, verdict) => self.failed = Some((*checked, verdict)),
+            Event::Unverifiable(cycle) => {
+                let failed = &mut self.failed;
+                failed.take_if(|(it, own)| it.0.cycle == cycle && *own == ledger::Verdict::Failed);
+            }
             Event::Decided(checked) => self.take_orders(*checked),
             Event::Cause(search, alarm) => self.steering.take_cause(search, &alarm),
             Event::Found(search, decision) => self.steering.take_answer(search, *decision),

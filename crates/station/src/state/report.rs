@@ -83,7 +83,18 @@ impl State {
         let held = self.steering.current().iter().find(is_held).map(|it| {
             format!("the schedule for {} failed, and the plans would break a limit, so unscheduled outputs stand", it.orders.start)
         });
+        let beyond = decisions.iter().find_map(|it| {
+            let first = it
+                .first
+                .as_ref()
+                .filter(|it| it.excess_mva > certificate::ALLOWED_MISS)?;
+            Some(format!(
+                "for {}, the exchange may miss by {:.3} MVA more than the grid keeps room for",
+                it.output.start, first.excess_mva
+            ))
+        });
         let warnings = [
+            ("miss", beyond),
             ("unscheduled", held),
             (
                 "schedule",

@@ -122,6 +122,7 @@ impl State {
         let failed = self
             .failed
             .take()
+            .map(|it| it.0)
             .filter(|it| it.0.cycle == decided.0.cycle);
         let (orders, offer) = failed
             .filter(|_| !decided.0.has_passed())
@@ -316,8 +317,9 @@ impl State {
     /// Call once the files have every decision, since each moves the stores of the periods after it.
     ///
     /// A period that lacks right outputs goes before summaries only if it is near, or until a start or a takeover
-    /// has judged those that it found. Other searches queue among them, one at a time, and those for later periods
-    /// after them all. So no stream of input can keep an area on these cores from its summary.
+    /// has judged those that it found. Other searches go one at a time, and those for later periods after all summaries.
+    /// So no stream of input can keep an area on these cores from its summary. But one that will move the stores goes
+    /// before first summaries, since its own area's would rest on where they were.
     pub(super) fn start_searches(&mut self) {
         let mut executions = take(&mut self.steering.executions);
         let mut unordered = self.steering.unordered.take();
@@ -334,7 +336,8 @@ impl State {
                 continue;
             };
             let is_near = self.is_near(&execution.orders);
-            let is_urgent = execution.is_pressing() && (is_near || execution.is_inherited());
+            let is_pressing = execution.is_pressing();
+            let is_urgent = is_pressing && (is_near || execution.is_inherited());
             if is_urgent || !std::mem::replace(&mut is_queued, true) {
                 let (rest, number) = (
                     self.rest_of(case, execution.orders.is_live),
@@ -346,6 +349,7 @@ impl State {
                     let urgency = match (is_urgent, search.is_whole) {
                         (true, _) if is_near => Urgency::Verification,
                         (true, _) => Urgency::Errand,
+                        (false, false) if is_pressing => Urgency::Stopgap,
                         (false, false) => Urgency::Refinement,
                         (false, true) => Urgency::Outlook,
                     };
@@ -402,9 +406,17 @@ impl State {
     /// Whether the near periods before `start` have had their answer to the input of `basis`, and that is
     /// booked. A schedule's stores start where those leave them.
     pub fn has_caught_up(&self, start: Timestamp, basis: u64) -> bool {
+        self.has_answered(basis, |it| it.start < start && self.is_near(it))
+    }
+
+    /// The same for all periods before `start`. A summary that is made sooner may have to be withdrawn with no news.
+    pub fn has_settled(&self, start: Timestamp, basis: u64) -> bool {
+        self.has_answered(basis, |it| it.start < start)
+    }
+
+    fn has_answered(&self, basis: u64, counts: impl Fn(&Orders) -> bool) -> bool {
         let is_behind = |it: &Execution| {
-            let is_earlier =
-                it.orders.is_live && it.orders.start < start && self.is_near(&it.orders);
+            let is_earlier = it.orders.is_live && counts(&it.orders);
             let is_booked = || {
                 it.decision
                     .as_ref()

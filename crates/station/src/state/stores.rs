@@ -258,6 +258,7 @@ impl State {
             }
         }
         conditions.stores = states.into_iter().collect();
+        conditions.held = self.record.held.at(start);
         amiss
     }
 

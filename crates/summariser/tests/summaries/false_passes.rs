@@ -14,7 +14,14 @@ fn day(settings: &str, branches: &[&str], devices: &str, rise: f64) -> Day {
 
 /// The same with a period for each of the `rises`.
 pub fn longer_day(settings: &str, branches: &[&str], devices: &str, rises: &[f64]) -> Day {
-    let row = |(at, rise)| format!("\n2027-06-01T{}:{:02}:00Z,{rise}", 12 + at / 4, at % 4 * 15);
+    let row = |(at, rise)| {
+        let (hours, minutes) = (12 + at / 4, at % 4 * 15);
+        format!(
+            "\n2027-06-0{}T{:02}:{minutes:02}:00Z,{rise}",
+            1 + hours / 24,
+            hours % 24
+        )
+    };
     let rows = String::from_iter(rises.iter().enumerate().map(row));
     let branches = String::from_iter(
         branches

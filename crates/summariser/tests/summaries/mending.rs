@@ -65,3 +65,89 @@ roofs,2,solar,5,0,,,rise\none,3,battery,9,0.3,20,{charge},\nother,3,battery,3,0.
     });
     assert_eq!(follow(&before, &after, 2.0, 1.0).failure, None);
 }
+
+/// With the compensator, the line has room for the works' error. Without, no outputs have.
+#[test]
+fn a_lost_curve_is_no_forecast() {
+    let [before, after] = ["\ncoil,2,load,0,,,,,1.02:-1 1.06:0", ""].map(|coil| {
+        let devices = format!(
+            "id,bus,kind,p_mw,q_mvar,e_mwh,soc,profile,q_of_u\nworks,2,load,1,0.3333,,,rise,
+near,2,battery,1.5,0,8,0.75,,\nfar,3,battery,4,4,400,0.5,,{coil}"
+        );
+        let settings = "forecast_error = { load = 0.1, solar = 0 }";
+        longer_day(settings, &LINES, &devices, &[1.0, 3.0])
+    });
+    assert_eq!(follow(&before, &after, 0.0, 1.1).failure.unwrap().period, 1);
+}
+
+/// Nothing can make up for more load, but the summary has claimed a miss of 5% of it.
+#[test]
+fn a_load_that_rises_within_its_error_moves_the_exchange() {
+    let devices = "id,bus,kind,p_mw,q_mvar,profile\nworks,2,load,1,0,rise\nroofs,2,solar,0.5,0.3,";
+    let settings = "forecast_error = { load = 0.05, solar = 0.1 }";
+    let [before, within, beyond] =
+        [1.0, 1.04, 1.12].map(|it| longer_day(settings, &LINES, devices, &[it; 2]));
+    assert_eq!(follow(&before, &within, 0.0, 1.0).failure, None);
+    assert!(follow(&before, &beyond, 0.0, 1.0).failure.is_some());
+}
+
+/// Whatever `dispatch` carries after a new efficiency, a running area does too.
+#[test]
+fn a_running_area_has_the_last_resort_of_a_dispatch() {
+    let day = |efficiency: [f64; 2]| {
+        let devices = format!(
+            "id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency\nworks,2,load,1,0.3,,,
+a,2,battery,1,0.5,0.5,0.02,{}\nb,3,battery,0.6,0.2,0.2,0.02,{}",
+            efficiency[0], efficiency[1]
+        );
+        longer_day(
+            "",
+            &["1 2 0.05 0.1 0 3", "2 3 0.1 0.1 0 3"],
+            &devices,
+            &[1.0; 6],
+        )
+    };
+    let (summary, evidence) = full(&day([0.9; 2])).unwrap().into_parts();
+    let (mut carried, mut missed) = (0, Vec::new());
+    for seed in 0..40 {
+        let far = |(period, it): (i32, &summary::Period)| {
+            let turn = f64::from((seed * 7 + period).pow(2) % 101);
+            [it.plan[0] + 9.0 * turn.cos(), it.plan[1] + 9.0 * turn.sin()]
+        };
+        let setpoints = complete(
+            &summary,
+            &Vec::from_iter((0..).zip(&summary.periods).map(far)),
+        )
+        .unwrap();
+        let exchanges = Vec::from_iter(setpoints.iter().map(|it| [it[0], it[1]]));
+        for after in [[0.97, 0.9], [0.9, 0.97]].map(day) {
+            if dispatcher::dispatch(&after, &summary, &evidence, &exchanges, 1.0).is_ok() {
+                carried += 1;
+                missed.extend(
+                    verify_while(&after, &evidence, &setpoints)
+                        .failure
+                        .map(|it| (seed, it)),
+                );
+            }
+        }
+    }
+    assert!(carried > 10 && missed.is_empty(), "{carried} {missed:?}");
+}
+
+/// The battery beside the works would have to charge in more periods than come before its peak.
+#[test]
+fn a_search_that_has_not_tried_everything_says_so() {
+    let devices = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,profile\nworks,2,load,1,0,,,rise
+near,2,battery,1.5,0.1,2,0,\nfar,3,battery,2,0.3,20,0.5,";
+    for (lead, gave_up) in [(4, false), (60, false), (100, true)] {
+        let [before, after] = [1.0, 2.6].map(|peak| {
+            let rises = [vec![1.98; lead], vec![peak; 3]].concat();
+            longer_day("", &LINES, devices, &rises)
+        });
+        let carried = follow(&before, &after, 0.0, 1.0);
+        assert_eq!(
+            (carried.failure.is_some(), carried.gave_up),
+            (true, gave_up)
+        );
+    }
+}

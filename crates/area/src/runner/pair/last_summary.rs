@@ -41,15 +41,16 @@ impl StationRunner {
     /// As [`agent::Site::inherit`]. It blocks.
     pub(in crate::runner) fn inherited(&self, setting: &Setting) -> Option<(Digest, Proof)> {
         let (cycle, digest) = setting.saved.filter(|_| self.pair.is_some())?;
-        let (revision, proved) = self.step(|it| (it.revision(), it.record().proved));
-        let proved =
-            proved.filter(|it| (it.digest, it.conditions.start) == (digest, setting.start))?;
+        let (revision, record) = self.step(|it| (it.revision(), it.record()));
+        let proved = (record.proved)
+            .filter(|it| (it.digest, it.conditions.start) == (digest, setting.start))?;
         let model = Model {
             area: revision.value.as_ref().ok()?.area.clone(),
             restated: None,
         };
         let mut conditions = proved.conditions.clone();
         conditions.spreads = proved.spreads.clone();
+        conditions.held = record.held.at(setting.start);
         let case = Case::new(&revision, model, conditions, Default::default(), None).ok();
         let case = case.filter(|it| it.study() == proved.study)?;
 

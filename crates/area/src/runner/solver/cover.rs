@@ -13,10 +13,15 @@ use crate::runner::lock;
 
 pub struct Cover {
     pub case: Case,
-    /// The best summary of it so far.
+    /// The summary of it that the registry may have.
     proved: Option<Proved>,
+    /// The full one, while a coarse one stands. It may come too late for the gate.
+    unsaved: Option<Proved>,
     /// The last that it was found to cover.
     covered: Case,
+    /// Whether that was by the summary that now counts.
+    is_checked: bool,
+    has_coarse: bool,
 }
 
 struct Proved {
@@ -45,7 +50,10 @@ impl Cover {
         Self {
             case: case.clone(),
             proved: None,
+            unsaved: None,
             covered: case.clone(),
+            is_checked: true,
+            has_coarse: false,
         }
     }
 
@@ -62,9 +70,25 @@ impl Cover {
         let coarse = Proved::new(of, (coarse.summary().clone(), coarse.evidence().clone()));
         if self.covered.digest == of.digest || coarse.covers(&self.covered.day) {
             self.proved.get_or_insert(coarse);
+            self.has_coarse = true;
             return None;
         }
         Some(self.newest())
+    }
+
+    /// The same for the full summary, which counts only once it [is saved](Solver::note_full_saved).
+    pub fn take_full(&mut self, of: &Case, full: Certified) -> Option<Case> {
+        let full = Proved::new(of, full.into_parts());
+        let is_outgrown = self.covered.digest != of.digest && !full.covers(&self.covered.day);
+        match self.has_coarse {
+            true => self.unsaved = Some(full),
+            false => (self.proved, self.is_checked) = (Some(full), !is_outgrown),
+        }
+        is_outgrown.then(|| self.newest())
+    }
+
+    pub fn has_summary(&self) -> bool {
+        self.proved.is_some()
     }
 
     /// Whether a reading has come since the run for `case` was ordered.
@@ -98,15 +122,29 @@ impl Cover {
         let covers = own.has_network_of(&case.conditions)
             && own.day.has_forecast_of(&case.day)
             && own.terms() == case.terms()
-            && (self.covered.digest == case.digest || is_alike() && is_near());
+            && (self.is_checked && self.covered.digest == case.digest || is_alike() && is_near());
         if covers {
-            self.covered = case.clone();
+            (self.covered, self.is_checked) = (case.clone(), true);
         }
         covers
     }
 }
 
 impl Solver {
+    /// Returns whether other readings are covered now.
+    pub fn note_full_saved(&self) -> bool {
+        let mut cover = lock(&self.cover);
+        let Some((cover, full)) = cover
+            .as_mut()
+            .and_then(|it| it.unsaved.take().map(|full| (it, full)))
+        else {
+            return false;
+        };
+        cover.proved = Some(full);
+        cover.is_checked = false;
+        true
+    }
+
     /// Takes another process's summary for the last that it made.
     pub fn adopt(&self, case: &Case, summary: Summary, evidence: Evidence) {
         *lock(&self.cover) = Some(Cover::proved(case, (summary, evidence)));

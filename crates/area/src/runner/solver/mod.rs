@@ -45,7 +45,7 @@ const SETTLING: Duration = Duration::from_secs(1);
 const ALLOWED: [Duration; 2] = [Duration::from_secs(1), Duration::from_mins(1)];
 /// How often that is judged again while it runs.
 const LOOK: Duration = Duration::from_millis(200);
-/// How often a coarse summary is made again, for a reading that came meanwhile and is outside it.
+/// How often a summary is made again, for a reading that came meanwhile and is outside it.
 const MOST_AGAIN: usize = 3;
 
 /// After a long summary, an area with more free heap than this gives it back, for the others that are making
@@ -119,12 +119,14 @@ impl Solver {
         Effort::expected(&case.day, *lock(&self.per_period))
     }
 
-    /// As [`agent::Site::summarise`], with the time until the gate, if that is known.
+    /// As [`agent::Site::summarise`], with the time until the gate, if that is known. It starts once the
+    /// outputs of the periods before its day have `settled`.
     pub async fn summarise(
         self: &Arc<Self>,
         case: Case,
         to_gate: Option<Duration>,
         coarse: Option<oneshot::Sender<Proof>>,
+        settled: impl Future<Output = ()>,
     ) -> Result<Proof, String> {
         let wait = lock(&self.quota_budget).wait(case.day.start, to_gate);
         if !wait.is_zero() {
@@ -147,10 +149,40 @@ impl Solver {
                 .map(|_| ALLOWED[usize::from(self.gate_waits)]),
             threads: self.threads,
         };
-        let (solver, effort) = (self.clone(), self.effort(&case));
-        let (sender, receiver) = oneshot::channel();
         *lock(&self.cover) = Some(Cover::new(&case));
         *lock(&self.coarse) = None;
+        settled.await;
+        let outcome = self.run(case.clone(), outlook, coarse).await;
+        let (mut proof, full) = outcome.map_err(|error| {
+            lock(&self.cover).take_if(|it| !it.has_summary());
+            format!("{error:#}")
+        })?;
+        let take_full = |of: &Case, full| lock(&self.cover).as_mut()?.take_full(of, full);
+        // A reading that the coarse summary covers is no news, so the full one must cover it too.
+        let mut newest = take_full(&case, full);
+        for _ in 0..MOST_AGAIN {
+            let Some(case) = newest else { break };
+            let outlook = Outlook {
+                allowed: None,
+                ..outlook
+            };
+            let Ok((newer, full)) = self.run(case.clone(), outlook, None).await else {
+                break;
+            };
+            (proof, newest) = (newer, take_full(&case, full));
+        }
+        Ok(proof)
+    }
+
+    /// Makes a full summary on a thread of its own, which stops once this is dropped.
+    async fn run(
+        self: &Arc<Self>,
+        case: Case,
+        outlook: Outlook,
+        coarse: Option<oneshot::Sender<Proof>>,
+    ) -> anyhow::Result<(Proof, Certified)> {
+        let (solver, effort) = (self.clone(), self.effort(&case));
+        let (sender, receiver) = oneshot::channel();
         std::thread::spawn(move || {
             crate::os::work_in_background();
             let is_abandoned = || sender.is_closed();
@@ -180,7 +212,6 @@ impl Solver {
                 }
                 false => Err(error),
             });
-            let outcome = outcome.map(|(proof, full)| (proof, full, case));
             // Unless a newer run is at work already, which will note them with its own.
             let warm = solver.warm.try_lock().ok().filter(|_| outcome.is_ok());
             sender.send(outcome).ok();
@@ -192,12 +223,7 @@ impl Solver {
             }
         });
         let crashed = |_| Err(anyhow::anyhow!("the summariser stopped unexpectedly"));
-        let outcome = receiver.await.unwrap_or_else(crashed);
-        let mut cover = lock(&self.cover);
-        cover.take_if(|_| outcome.is_err());
-        let (proof, full, case) = outcome.map_err(|error| format!("{error:#}"))?;
-        *cover = Some(Cover::proved(&case, full.into_parts()));
-        Ok(proof)
+        receiver.await.unwrap_or_else(crashed)
     }
 
     /// Does nothing while a summary is being made.

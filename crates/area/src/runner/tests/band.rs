@@ -6,6 +6,7 @@ use station::status::UNSAFE_BAND;
 
 use super::plant::{Plant, at};
 use super::*;
+use station::search::Promise;
 use station::search::first::{First, Grade};
 use station::search::plain::Plain;
 
@@ -203,7 +204,9 @@ fn plain_outputs_leave_room_at_limits_on_the_exchange_for_swing_and_error_togeth
     );
     // The shunt swings each part by 0.16, to its limit at opposite ends. The load may be 0.08 off.
     for room in [0.12, 0.2] {
-        let first = First::hold(&day, [8.0 + room, room - 4.0], None).map_err(|it| it.failure);
+        let first = Promise::of_fallback(&day, [8.0 + room, room - 4.0])
+            .hold(None)
+            .map_err(|it| it.failure);
         let plain = first.unwrap().with_plain(&day, false).plain.unwrap();
         assert!(plain.breaks.is_none(), "{room}: {plain:?}");
         assert!(plain.miss < 1.5 * (0.27 - room), "{room}: {plain:?}");
@@ -230,6 +233,7 @@ fn they_leave_room_for_split_busbars_whose_swings_cancel() {
         made: judge.keeps(&dispatch).unwrap(),
         dispatch,
         grade: Grade::Scheduled,
+        excess_mva: 0.0,
         plain: None,
     };
     let plain = Plain::beside(&first, &day, &judge);

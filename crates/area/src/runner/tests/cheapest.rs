@@ -11,6 +11,8 @@ fn sunny(errors: [f64; 2]) -> Plant {
     plant.rig.put("devices.csv", &devices);
     plant.sun = (-1..30).map(|it| (it, 0.4)).collect();
     plant.forecast(-1);
+    let reading = format!("time,p_mw,q_mvar\n{},0.2,0", plant.now());
+    plant.rig.put("meter.csv", &reading);
     plant
 }
 

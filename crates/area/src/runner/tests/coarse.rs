@@ -16,7 +16,8 @@ async fn summaries(busy: Duration, gate: Option<Duration>, is_early: bool) -> Ve
     assert!(other.renew(Urgency::FirstSummary));
 
     let (solver, (sender, mut coarse)) = (Arc::new(solver), oneshot::channel());
-    let full = tokio::spawn(async move { solver.summarise(case, gate, Some(sender)).await });
+    let full =
+        tokio::spawn(async move { solver.summarise(case, gate, Some(sender), async {}).await });
     let mut proofs = Vec::new();
     if is_early {
         let first = tokio::time::timeout(Duration::from_mins(2), &mut coarse).await;
@@ -75,7 +76,7 @@ async fn a_reading_that_the_coarse_summary_does_not_cover_gets_another() {
     second.work = BUSY;
     assert!(first.renew(Urgency::Verification) && !second.renew(Urgency::FirstSummary));
     let (solver, (sender, coarse)) = (Arc::new(solver), oneshot::channel());
-    let mut full = std::pin::pin!(solver.summarise(case, None, Some(sender)));
+    let mut full = std::pin::pin!(solver.summarise(case, None, Some(sender), async {}));
     assert!(futures::poll!(&mut full).is_pending());
     assert!(solver.covering(&read).is_some());
     drop(first);
@@ -97,7 +98,7 @@ async fn its_plan_is_told_before_its_turn_and_is_that_of_its_summary() {
     assert!(other.renew(Urgency::FirstSummary));
 
     let (mut plans, solver) = (solver.plan.subscribe(), Arc::new(solver));
-    let full = tokio::spawn(async move { solver.summarise(case, None, None).await });
+    let full = tokio::spawn(async move { solver.summarise(case, None, None, async {}).await });
     let told = tokio::time::timeout(Duration::from_mins(2), plans.changed()).await;
     told.expect("it has told no plan").unwrap();
     drop(other);

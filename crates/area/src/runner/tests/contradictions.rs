@@ -52,10 +52,37 @@ fn a_reading_raises_it_only_far_beyond_the_stated_errors_and_the_next_ends_it() 
     let raised = [1.1, 0.9, 1.3, 1.0, -1.0, 1.02].map(|it| meter(&mut plant, it).is_some());
     assert_eq!(raised, [false, false, true, false, true, false]);
     let mut certain = Plant::new([1.0; 2], [0.0; 2]);
-    assert_eq!(
-        [forecast(&mut certain, 0.0), meter(&mut certain, 1.9)],
-        [None, None]
-    );
+    let raised = [1.9, 3.5, 1.0].map(|it| meter(&mut certain, it).is_some());
+    assert_eq!(raised, [false, true, false]);
+    assert!(forecast(&mut certain, 0.0).is_some());
+}
+
+#[tokio::test]
+async fn no_result_is_known_while_it_stands_and_a_restart_does_not_end_it() {
+    let mut plant = Plant::new([1.0; 2], ERRORS);
+    plant.pass_fallback(1.0).await;
+    plant.go_to(0, 3.0);
+    assert_eq!(meter(&mut plant, 1.0), None);
+    plant.wait(Duration::from_secs(60));
+    let text = forecast(&mut plant, 0.0);
+    plant.restart();
+    assert!(text.is_some() && alarm(&mut plant) == text);
+    let schedule = plant.summary(0.0).await;
+    assert_eq!(plant.receive(schedule).await, Verdict::Unverifiable);
+    forecast(&mut plant, 1.0);
+    plant.go_to(0, 12.0);
+    assert_eq!(meter(&mut plant, 1.0), None);
+    plant.pass_fallback(1.0).await;
+}
+
+#[tokio::test]
+async fn a_meter_that_shows_only_less_power_costs_no_result() {
+    for (p_mw, verdict) in [(0.0, Verdict::Passed), (-0.5, Verdict::Unverifiable)] {
+        let mut plant = Plant::new([1.0; 2], ERRORS);
+        assert!(meter(&mut plant, p_mw).is_some());
+        let schedule = plant.summary(1.0).await;
+        assert_eq!(plant.receive(schedule).await, verdict);
+    }
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ mod accounts;
 mod band;
 mod cheapest;
 mod clocks;
+mod closed_loop;
 mod coarse;
 mod contradictions;
 mod documents_in_any_order;

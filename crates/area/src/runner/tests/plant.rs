@@ -255,7 +255,7 @@ impl Plant {
     /// What the batteries will hold at `time`, if the files stay as they are.
     pub fn mwh_at(&self, time: Timestamp) -> [f64; 2] {
         let mut mwh = self.mwh;
-        for period in self.period()..ROWS {
+        for period in self.period()..self.period() + ROWS {
             let span = time
                 .min(at(period + 1, 0.0))
                 .duration_since(self.now().max(at(period, 0.0)));
@@ -360,9 +360,13 @@ impl Plant {
         let summary = summary::Summary::decode(&proof.summary).unwrap();
         let later = (series.len()..PERIODS).map(|it| summary.periods[it].plan);
         let wanted = Vec::from_iter(series.iter().map(|&it| [it, 0.0]).chain(later));
-        let Some(setpoints) = dispatcher::complete(&summary, &wanted) else {
-            return self.fallback(p_mw);
-        };
+        match dispatcher::complete(&summary, &wanted) {
+            Some(setpoints) => self.close_on(proof, setpoints),
+            None => self.fallback(p_mw),
+        }
+    }
+
+    pub fn close_on(&mut self, proof: Proof, setpoints: Vec<Vec<f64>>) -> Schedule {
         let (digest, quality) = (Digest::of(&proof.summary), Quality::Full);
         self.close(
             Basis::Summary {

@@ -101,7 +101,7 @@ async fn six_periods_made_wrong() -> Plant {
 }
 
 #[tokio::test]
-async fn far_periods_are_withdrawn_together_and_searched_for_one_at_a_time_among_the_summaries() {
+async fn far_periods_are_withdrawn_together_and_searched_for_one_at_a_time_before_the_summaries() {
     let mut plant = six_periods_made_wrong().await;
     plant.wait(PATIENCE);
     assert!((0..6).all(|period| plant.orders(period).is_empty()));
@@ -111,7 +111,7 @@ async fn far_periods_are_withdrawn_together_and_searched_for_one_at_a_time_among
         kinds(&searches),
         [
             (0, Urgency::Verification, false),
-            (1, Urgency::Refinement, false)
+            (1, Urgency::Stopgap, false)
         ]
     );
     assert_eq!(plant.rig.finish(searches), None);
@@ -119,7 +119,7 @@ async fn far_periods_are_withdrawn_together_and_searched_for_one_at_a_time_among
 }
 
 #[tokio::test]
-async fn a_start_confirms_far_periods_before_the_summaries_but_only_once() {
+async fn a_start_confirms_far_periods_together_but_only_once() {
     let mut plant = Plant::new([2.0; 2], [0.0; 2]);
     for _ in 0..3 {
         plant.pass_fallback(1.0).await;
@@ -142,12 +142,12 @@ async fn a_start_confirms_far_periods_before_the_summaries_but_only_once() {
     plant.rig.guard();
     assert_eq!(
         urgencies(&plant.rig.held_up_searches()),
-        [Urgency::Verification, Urgency::Refinement]
+        [Urgency::Verification, Urgency::Stopgap]
     );
 }
 
 #[tokio::test]
-async fn a_result_and_the_next_summary_wait_for_no_far_period() {
+async fn a_result_waits_for_no_far_period() {
     let mut plant = six_periods_made_wrong().await;
     let near = plant.rig.held_up_searches().into_iter().take(1);
     plant.rig.hold_up_searches();
