@@ -117,6 +117,7 @@ fn a_label_passes_and_so_does_a_column_that_changes_nothing() {
         "note_from|2027-06-02",
         "reason|broken",
         "owner|Mill Ltd",
+        "edition|1",
         "service_company|Acme",
         "from_bus|3|4",
         "feeder|0|1",

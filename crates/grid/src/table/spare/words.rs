@@ -1,7 +1,7 @@
 //! The words that let a spare column pass. `docs/inputs.md` names each kind.
 
 /// Each is a label by itself.
-pub const LABELS: &str = "note notes comment comments remark remarks label labels description desc info text title \
+pub const LABELS: &str = "note notes comment comments remark remarks label labels description desc info text title edition \
     name names id uuid guid mrid eic index ref reference tag tags reason cause ticket \
     owner operator company customer contact email phone author user manufacturer vendor supplier make brand \
     model firmware serial technology fuel asset device plant farm park site project equipment element \
