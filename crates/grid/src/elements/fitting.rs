@@ -265,11 +265,16 @@ impl<'a> Fitting<'a> {
         let [onward, from_basis] = [self.in_force, basis].map(|it| self.passage(it, self.offered));
         let then = said(earlier, |it| onward.fate(it).went);
         let now = said(rows, |it| self.offered.place(it));
+        // Of an element that can't be found again, a list that came with the network may say which is meant.
+        let is_lost = |it: &Mention| by_rows && onward.fate(&it.target).went.is_none();
+        let lost = earlier.iter().filter(|it| is_lost(it));
+        let lost = HashSet::<_>::from_iter(lost.map(|it| (&it.about, &it.says)));
         let is_old = |it: &Mention| {
-            (by_rows || it.target.is_by_buses())
-                && it.is_said(&then, self.offered.place(&it.target))
+            let may_follow = by_rows || it.target.is_by_buses();
+            may_follow && it.is_said(&then, self.offered.place(&it.target))
+                || lost.contains(&(&it.about, &it.says))
         };
-        let is_kept = |it: &Mention| it.is_said(&now, onward.fate(&it.target).went);
+        let is_kept = |it: &Mention| is_lost(it) || it.is_said(&now, onward.fate(&it.target).went);
         let has_moved = |it: &&Mention| from_basis.has_moved(it);
         rows.iter().filter(has_moved).all(is_old) && earlier.iter().filter(has_moved).all(is_kept)
     }
