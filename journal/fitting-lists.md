@@ -32,6 +32,8 @@ The options were weighed by reading, and only the chosen ones were built.
 `grid::testing::feeds` gives spurs hidden serial numbers, and renumbers them in the manual's three ways, carelessly, and with a typo, through stops and cuts. Both roles play it.
 Its first runs failed on a lot that renumbered and also dropped a row, whose number came back for another element. Rule 1 refuses that, as 0.6.0 did, since it looks just like a list that is half mended. The manual now says to take two steps, and the test's lots only add rows.
 
+The test was written after the fix. So three faults were planted by hand in the scheduler: no bases, no lots, and no revision below. It failed on the first, the first and the third seed.
+
 An older script, `new-case-lifts-ramps`, then found a needless refusal. A case added a twin that nothing told from the others, and `units.csv` named them afresh in the same look. Rule 3 failed, since the old elements couldn't be found. A list that came with the network may now say which is meant.
 
 ## What is left
