@@ -117,6 +117,24 @@ def test_after_a_skip_every_area_is_shown_to_hold(cluster, page):
     expect(page.locator(".figure", has_text="Now")).to_contain_text("On fallback")
 
 
+MISLEADS = pytest.mark.xfail(reason="console-words-mislead", raises=AssertionError, strict=True)
+
+
+@MISLEADS
+def test_a_skipped_cycles_address_says_that_it_was_skipped(cluster, page):
+    page.goto(cluster.url.split("#")[0] + "#schedule?cycle=1")
+    said = page.get_by_text(re.compile("no such record|Cycle 1 was skipped")).first
+    said.wait_for()
+    assert "skipped" in said.inner_text()
+
+
+@MISLEADS
+def test_the_timeline_calls_a_release_a_release(cluster, page):
+    page.locator(".tile").click()
+    page.locator("#timeline").get_by_text("by an administrator").first.wait_for()
+    assert "active by an administrator" not in page.locator("#timeline").inner_text()
+
+
 def test_a_cut_from_one_replica_is_an_alarm_and_the_page_goes_on(cluster, page):
     relay = cluster.relays[0]
     alarm = page.get_by_text(f"Replica {relay.address} is not answering")
