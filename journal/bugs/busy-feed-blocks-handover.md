@@ -1,6 +1,6 @@
 # busy-feed-blocks-handover
 
-State: open. Rank 3.
+State: open. Rank 2.
 
 - **Found by:** a model tester, on `b8e59035`.
 - **How it showed:** With a new `outages.csv` every 0.9 s, a pool's moves and drains waited from 28 s to over 100 s. So did a pair's handover, with 20 forecasts a second, or with three a second over a slow link.

@@ -1,6 +1,6 @@
 # curve-bend-halves-range
 
-State: fixed where curves are compared. Rank 3.
+State: open. Rank 3.
 
 - **Found by:** a model tester, with a generator of its own.
 - **How it showed:** With flexible plants at unity up to half power and then down to 0.95, four areas' sets left out 12 to 69% of their range of P at noon. All of it is curtailment.
@@ -18,3 +18,4 @@ State: fixed where curves are compared. Rank 3.
   **Not built:** cells that each keep to one stretch, with the centre, the poles and a seam of witnesses at the knees. The network's proof would stand, but the tracer, the layout, the stored positions and the verifier's check of curves must change.
 - **Cost:** None. The set is safe, and `outer` holds the whole curve.
 - **Test:** Its script in `tests/bugs`, and `so_they_do_on_a_tree_which_needs_no_cap` in `crates/summariser/tests/summaries/curves.rs`.
+- **Still open:** A street grid, or an area with P(U), offers nothing below the bend. `tests/bugs/certify/curve-bend-halves-range.py --p-of-u` shows that, as an expected failure.

@@ -1,6 +1,6 @@
 # generous-ring-refused
 
-State: open. Rank 3.
+State: open. Rank 2.
 
 - **Found by:** a model tester, in three small random areas.
 - **How it showed:** An area with Q(U) and a weak ring is refused as too steep. With ratings that are 30% lower, it is certified.

@@ -1,6 +1,6 @@
 # narrow-room-refused
 
-State: open. Rank 3.
+State: open. Rank 2.
 
 - **Found by:** a model tester, with a generator of its own.
 - **How it showed:** One of 380 areas was refused for a lower voltage limit that its plan keeps by 0.00033 pu, with every load's error of 8% pointing the worst way.

@@ -1,6 +1,6 @@
 # room-omits-unused-energy
 
-State: open. Rank 3.
+State: open. Rank 2.
 
 - **Found by:** a model tester, on `ad34b455`.
 - **How it showed:** With six generated areas, `room_less_mw` was 0 in all 576 rows of `areas.csv`. A linear program on the same summaries found 65 MWh less import, in all periods at once. `room_more_mw` gave 204 MWh of 347.

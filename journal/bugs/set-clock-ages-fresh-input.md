@@ -1,6 +1,6 @@
 # set-clock-ages-fresh-input
 
-State: fixed. Rank 2.
+State: open. Rank 2.
 
 - **Found by:** a model tester's soak of documents.
 - **How it showed:** Readings came while the machine's clock was an hour off. The clock was set, and the area restarted. It called them older than their limit, and had no summary until the next ones came.
@@ -10,3 +10,4 @@ State: fixed. Rank 2.
 - **Fix:** The journal notes the age of each document in use, with the boot clock and the registry's time at that moment. A process of the same boot carries it on by the boot clock, and one of a later boot by the registry's time. The note is made again when that time is first told, or moves.
 - **Limits:** Only its stamp dates a document that no process had in use, such as one that came during a stop. So does one whose note a power cut has lost, or that came in an earlier boot which never reached the registry. A standby that is sent a document after the sender's clock was set gets the age of that stamp.
 - **Test:** `tests/bugs/inputs/set-clock-ages-fresh-input.py`, which failed without the fix, and a test in `crates/area/src/runner/tests/clocks.rs`.
+- **Still open:** The limits above make fresh input pass for old, or old for fresh. Readings could be aged by their own dates. `tests/bugs/inputs/set-clock-ages-fresh-input.py --stopped` shows that, as an expected failure.

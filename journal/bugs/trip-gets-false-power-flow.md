@@ -1,6 +1,6 @@
 # trip-gets-false-power-flow
 
-State: fixed. Rank 2.
+State: open. Rank 2.
 
 - **Found by:** a model developer, from a model tester's lead on PGLib's `case179_goc`.
 - **How it showed:** Trips of branches 141, 142 and 196 were said to leave no power flow. Lowering each one's admittance gradually, in a second program, finds one, with 150% to 203% on a branch and no voltage under 0.87 pu. On three buses, a line that was open at one end was also said to carry 250 MVA.
@@ -11,3 +11,4 @@ State: fixed. Rank 2.
 - **Third fix:** From 500 buses the stages weren't tried, since each trip that truly collapses takes a dozen more power flows in every period. Now each period tries them on 16 trips at 500 buses, on 2 at 3,000, and on one beyond 4,000. Its cost on a real large grid wasn't measured. Every verdict now says "leaves no power flow that could be found". A verdict of its own for the untried would have changed a stored format, and the stages prove nothing either.
 - **Left:** A trip past that budget may be unsecured for the wrong reason. No small grid was found that needs the stages: on about 300 seeded rings they changed no verdict. So their test shows only that they give the right answer.
 - **Test:** Its script, also with `--shorter`. Both failed before the first fix. For the second, `a_gradual_trip_follows_a_wide_swing_and_stops_at_a_collapse`, which for the third also runs on 500 buses, until the budget ends.
+- **Still open:** On a large grid, or after half the time, a trip may be said to leave no power flow though it has one. No test shows that, since only a public grid is known to need the stages.

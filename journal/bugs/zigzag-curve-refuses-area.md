@@ -1,6 +1,6 @@
 # zigzag-curve-refuses-area
 
-State: open. Rank 3.
+State: open. Rank 2.
 
 - **Found by:** a model tester, in one of 45 random areas. 0.5.0 refuses it too.
 - **How it showed:** An area is refused as too rigid, though the referee holds one exchange across the band in every period. It has no free Q, a steep Q(U) plant, and a plant whose Q(P) curve falls, rises and falls again.
