@@ -32,7 +32,8 @@ const LOOK_FOR_ROOM: Duration = Duration::from_millis(20);
 /// A read that nothing has woken for this long is parked. It keeps this much memory, and its thread.
 const STALL: Duration = Duration::from_millis(250);
 const PARKED_BYTES: usize = 1 << 20;
-/// Any further read that stays stalled is refused, as is a party's beyond as many as it may have at once.
+/// Any further read that stalls keeps its turn, as does a party's beyond as many as it may have at once.
+/// To end it would throw away its work, and under a slow store none would finish.
 const MOST_PARKED: usize = 64;
 
 pub struct Lane {
@@ -73,20 +74,18 @@ impl ArcWake for Bell {
 }
 
 impl Seat {
-    /// `None` if the read stalled, and there was no room to park it.
-    async fn run<T>(mut self, read: impl Future<Output = T>) -> Option<(T, Self)> {
+    async fn run<T>(mut self, read: impl Future<Output = T>) -> (T, Self) {
         let (mut read, bell) = (pin!(read), Arc::new(Bell(Notify::new())));
         let waker = futures::task::waker(bell.clone());
         loop {
             if let Poll::Ready(done) = read.as_mut().poll(&mut Context::from_waker(&waker)) {
-                return Some((done, self));
+                return (done, self);
             }
             // It may have woken itself, to give up its core.
             yield_now().await;
             if timeout(STALL, bell.0.notified()).await.is_ok() {
                 continue;
             }
-            // A store that is only slow will answer before that, and then nothing is refused.
             let places = async {
                 (
                     self.party.parked.acquire().await,
@@ -96,12 +95,18 @@ impl Seat {
             let _places = tokio::select! {
                 biased;
                 () = bell.0.notified() => continue,
-                places = timeout(PATIENCE, places) => places.ok()?,
+                places = places => places,
             };
             drop(self.turn);
             self.share.resize(PARKED_BYTES.min(self.estimate));
             bell.0.notified().await;
-            self.turn = self.party.reads.clone().acquire_owned().await.ok()?;
+            self.turn = self
+                .party
+                .reads
+                .clone()
+                .acquire_owned()
+                .await
+                .expect("it is never closed");
             while !self.share.resize(self.estimate) {
                 sleep(LOOK_FOR_ROOM).await;
             }
@@ -178,7 +183,7 @@ impl Lane {
             Seat {
                 mut share, turn, ..
             },
-        ) = done.ok_or_else(|| self.refusal())?;
+        ) = done;
         let reply = reply?;
         if !share.resize(reply.len()) {
             return Err(self.refusal());
@@ -259,8 +264,6 @@ impl Drop for Counted {
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
-
     use super::*;
     use crate::api::budget::tests::account;
 
@@ -335,8 +338,10 @@ mod tests {
         sleep(2 * STALL).await;
         let ask = || begin(&lane, account(0, 1), async { Ok(Bytes::new()) });
         assert!(ask().await.unwrap().is_ok());
-        let one_too_many = begin(&lane, account(0, 2), pending()).await.unwrap();
-        assert!(one_too_many.is_err() && ask().await.unwrap().is_ok());
+        let slow = sleep(10 * PATIENCE).map(|()| Ok(Bytes::new()));
+        let one_too_many = begin(&lane, account(0, 2), slow).await.unwrap();
+        assert!(one_too_many.is_ok());
+        drop(one_too_many);
         _ = answer.send(Ok(Bytes::new()));
         assert!(late.await.unwrap().is_ok());
     }
