@@ -32,6 +32,9 @@ The [docs](../README.md) describe the present.
 | | [renumbering](renumbering.md) | Knowing a bus again, and stricter readers |
 | | [generator](generator.md) | What synthetic areas look like |
 | | [power-flow](power-flow.md) | Which power flow, and its speed |
+| | [document-contexts](document-contexts.md) | What a document was written for, and how long its facts last |
+| | [fitting-lists](fitting-lists.md) | One function that fits a list to a network |
+| | [latest-good-state](latest-good-state.md) | Outputs rest on each point's latest good state |
 | Proofs | [certificate](certificate.md) | How a cell is proved |
 | | [network-proof](network-proof.md) | The proof on weak and meshed networks, in levels |
 | | [laterals](laterals.md) | The prover's time on trees |
@@ -103,6 +106,10 @@ The [docs](../README.md) describe the present.
 | | [early-gates](early-gates.md) | When to make a coarse summary |
 | | [turns](turns.md) | Many areas on one machine |
 | | [ties](ties.md) | Ties that switch while an area isn't listening |
+| | [outputs-keep-claims](outputs-keep-claims.md) | Outputs keep what the saved summary claimed |
+| | [manifest](manifest.md) | What the other copy lacks |
+| | [pool-says-what-it-knows](pool-says-what-it-knows.md) | What a pool's stream and commands may say |
+| | [log-queue](log-queue.md) | A log that nobody waits on |
 | Registry | [ledger](ledger.md) | The rules of the exchange |
 | | [log-8](log-8.md) | Revisions in the log, and what else changed with it |
 | | [overload](overload.md) | One budget, searches aside and hedged fetches |
@@ -128,6 +135,8 @@ The [docs](../README.md) describe the present.
 | | [console](console.md) | The console |
 | | [console-day](console-day.md) | The console's page for the day |
 | | [last-copies](last-copies.md) | What must be read before a copy is deleted |
+| | [void-cycles](void-cycles.md) | Which cycles a leap makes void |
+| | [crowds](crowds.md) | What jams a registry under too many areas |
 | Scheduler | [scheduler](scheduler.md) | The optimiser |
 | | [room-for-errors](room-for-errors.md) | Room on the grid for the areas' stated errors |
 | | [transmission](transmission.md) | The transmission grid's model |
@@ -148,6 +157,9 @@ The [docs](../README.md) describe the present.
 | | [carried-limits](carried-limits.md) | What a cycle may carry to the next |
 | | [stopgap](stopgap.md) | A schedule that contingencies can't make late |
 | | [late-changes](late-changes.md) | Changes that come faster than solves |
+| | [audit-of-room](audit-of-room.md) | An audit of the room, apart from the solve |
+| | [first-period-afresh](first-period-afresh.md) | The first period owes nothing to another solve |
+| | [one-area-costs-only-itself](one-area-costs-only-itself.md) | One area's figures cost only that area |
 | Testing | [drill](drill.md) | How a drill causes faults and plays the control system |
 | | [ports-to-documents](ports-to-documents.md) | The independent check of the tests that were ported to documents |
 | | [ci](ci.md) | Running the checks side by side |

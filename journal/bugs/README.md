@@ -11,26 +11,29 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 
 | bug | rank | state |
 | --- | --- | --- |
+| [gate-starved-by-small-calls](gate-starved-by-small-calls.md) | 1 | open |
+| [retries-keep-registry-down](retries-keep-registry-down.md) | 1 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
-| [returning-copy-keeps-proof](returning-copy-keeps-proof.md) | 2 | open |
+| [schedule-beats-own-bound](schedule-beats-own-bound.md) | 2 | open |
 | [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
-| [late-withdrawal-costs-solve](late-withdrawal-costs-solve.md) | 3 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
-| [rolling-trade-loses-value](rolling-trade-loses-value.md) | 3 | open |
 | [room-omits-unused-energy](room-omits-unused-energy.md) | 3 | open |
-| [starved-leader-lingers](starved-leader-lingers.md) | 3 | open |
 | [street-grids-overstate-miss](street-grids-overstate-miss.md) | 3 | open |
 | [thin-leader-delays-gate](thin-leader-delays-gate.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
 | [zigzag-curve-refuses-area](zigzag-curve-refuses-area.md) | 3 | open |
+| [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | ended |
+| [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | an upgrade step |
+| [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | an upgrade step |
+| [late-commit-publishes](late-commit-publishes.md) | 3 | a limit |
 | [abandoned-put-by-fast-meter](abandoned-put-by-fast-meter.md) | 1 | fixed |
 | [abandoned-put-undoes-charge-correction](abandoned-put-undoes-charge-correction.md) | 1 | fixed |
 | [abandoned-put-undoes-later-delivery](abandoned-put-undoes-later-delivery.md) | 1 | fixed |
@@ -38,11 +41,13 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
 | [amended-schedule-claims-security](amended-schedule-claims-security.md) | 1 | fixed |
 | [amendment-cancels-the-only-good-solve](amendment-cancels-the-only-good-solve.md) | 1 | fixed |
+| [announced-switch-counts-at-once](announced-switch-counts-at-once.md) | 1 | fixed |
 | [appeal-loses-bends](appeal-loses-bends.md) | 1 | fixed |
 | [archive-failure-loses-proof](archive-failure-loses-proof.md) | 1 | fixed |
 | [archive-in-state-is-pruned](archive-in-state-is-pruned.md) | 1 | fixed |
 | [avoidable-overload](avoidable-overload.md) | 1 | fixed |
 | [backfill-skips-edge-periods](backfill-skips-edge-periods.md) | 1 | fixed |
+| [backlog-of-readings-blinds-area](backlog-of-readings-blinds-area.md) | 1 | fixed |
 | [backlog-stalls-area](backlog-stalls-area.md) | 1 | fixed |
 | [backup-goes-back](backup-goes-back.md) | 1 | fixed |
 | [backup-keeps-damage](backup-keeps-damage.md) | 1 | fixed |
@@ -51,6 +56,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [backup-strands-last-copy](backup-strands-last-copy.md) | 1 | fixed |
 | [bad-forecast-freezes-fallback](bad-forecast-freezes-fallback.md) | 1 | fixed |
 | [band-ends-pass-exchange-limit](band-ends-pass-exchange-limit.md) | 1 | fixed |
+| [band-swing-overloads-grid](band-swing-overloads-grid.md) | 1 | fixed |
 | [blocked-controller](blocked-controller.md) | 1 | fixed |
 | [bus-number-follows-open-line](bus-number-follows-open-line.md) | 1 | fixed |
 | [busy-feed-starves-solve](busy-feed-starves-solve.md) | 1 | fixed |
@@ -98,21 +104,26 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [dated-switch-counts-now](dated-switch-counts-now.md) | 1 | fixed |
 | [dead-bus-shown-live](dead-bus-shown-live.md) | 1 | fixed |
 | [dead-link-overrules-later-row](dead-link-overrules-later-row.md) | 1 | fixed |
+| [dead-station-never-fails-over](dead-station-never-fails-over.md) | 1 | fixed |
 | [deaf-area-loses-switch](deaf-area-loses-switch.md) | 1 | fixed |
 | [dear-area-spoils-all](dear-area-spoils-all.md) | 1 | fixed |
 | [dear-generator-no-schedule](dear-generator-no-schedule.md) | 1 | fixed |
 | [declare-repeat-acked](declare-repeat-acked.md) | 1 | fixed |
+| [delayed-row-recloses-breaker](delayed-row-recloses-breaker.md) | 1 | fixed |
 | [dispatch-misses-mixed-capacitors](dispatch-misses-mixed-capacitors.md) | 1 | fixed |
 | [dispatch-refuses-inside](dispatch-refuses-inside.md) | 1 | fixed |
 | [dispatchable-load-fakes-security](dispatchable-load-fakes-security.md) | 1 | fixed |
 | [displaced-copy-trusts-its-account](displaced-copy-trusts-its-account.md) | 1 | fixed |
 | [down-over-gate-drops-running](down-over-gate-drops-running.md) | 1 | fixed |
 | [drill-deletes-users-files](drill-deletes-users-files.md) | 1 | fixed |
+| [dropped-area-loses-declared-miss](dropped-area-loses-declared-miss.md) | 1 | fixed |
+| [dropped-set-overloads-grid](dropped-set-overloads-grid.md) | 1 | fixed |
 | [early-machine-sets-the-time](early-machine-sets-the-time.md) | 1 | fixed |
 | [early-restore-undone](early-restore-undone.md) | 1 | fixed |
 | [early-switch-is-dropped](early-switch-is-dropped.md) | 1 | fixed |
 | [easier-stored-day-passes-check](easier-stored-day-passes-check.md) | 1 | fixed |
 | [either-way-passes-one-way](either-way-passes-one-way.md) | 1 | fixed |
+| [emptied-machine-keeps-only-copy](emptied-machine-keeps-only-copy.md) | 1 | fixed |
 | [empty-battery-told-to-give](empty-battery-told-to-give.md) | 1 | fixed |
 | [ended-period-rewritten](ended-period-rewritten.md) | 1 | fixed |
 | [enrol-swaps-terms](enrol-swaps-terms.md) | 1 | fixed |
@@ -132,6 +143,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [file-erases-last-good-state](file-erases-last-good-state.md) | 1 | fixed |
 | [file-undoes-breaker-point](file-undoes-breaker-point.md) | 1 | fixed |
 | [first-copy-needs-name-server](first-copy-needs-name-server.md) | 1 | fixed |
+| [first-outputs-pass-miss](first-outputs-pass-miss.md) | 1 | fixed |
 | [first-release-holds-plant-below-least](first-release-holds-plant-below-least.md) | 1 | fixed |
 | [first-release-ignores-fixed-solar](first-release-ignores-fixed-solar.md) | 1 | fixed |
 | [first-release-proofs-refused](first-release-proofs-refused.md) | 1 | fixed |
@@ -152,11 +164,12 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [future-charge-while-down](future-charge-while-down.md) | 1 | fixed |
 | [gate-waits-for-object-store](gate-waits-for-object-store.md) | 1 | fixed |
 | [gateway-clock-misdates-readings](gateway-clock-misdates-readings.md) | 1 | fixed |
+| [gateway-restart-forgets-trip](gateway-restart-forgets-trip.md) | 1 | fixed |
+| [gateway-restart-takes-section-back](gateway-restart-takes-section-back.md) | 1 | fixed |
 | [gateway-revives-missed-list](gateway-revives-missed-list.md) | 1 | fixed |
 | [generator-out-no-schedule](generator-out-no-schedule.md) | 1 | fixed |
 | [going-back-forgets-open-breaker](going-back-forgets-open-breaker.md) | 1 | fixed |
 | [going-back-forgets-tie](going-back-forgets-tie.md) | 1 | fixed |
-| [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | ended |
 | [grown-cluster-forks](grown-cluster-forks.md) | 1 | fixed |
 | [grown-from-one-rolls-back](grown-from-one-rolls-back.md) | 1 | fixed |
 | [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | fixed |
@@ -165,13 +178,17 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [half-written-file-believed](half-written-file-believed.md) | 1 | fixed |
 | [handover-forgets-rows](handover-forgets-rows.md) | 1 | fixed |
 | [healed-cut-delivers-disbelieved-state](healed-cut-delivers-disbelieved-state.md) | 1 | fixed |
+| [held-energy-is-paid-every-cycle](held-energy-is-paid-every-cycle.md) | 1 | fixed |
 | [held-up-read-admits-late-order](held-up-read-admits-late-order.md) | 1 | fixed |
 | [history-reads-stop-registry](history-reads-stop-registry.md) | 1 | fixed |
 | [horizon-lets-backup-go-back](horizon-lets-backup-go-back.md) | 1 | fixed |
+| [hung-half-cut-leader-stops-all](hung-half-cut-leader-stops-all.md) | 1 | fixed |
+| [hung-machine-process-keeps-area](hung-machine-process-keeps-area.md) | 1 | fixed |
 | [hung-outputs-raise-no-alarm](hung-outputs-raise-no-alarm.md) | 1 | fixed |
 | [idle-battery-loses-its-curve](idle-battery-loses-its-curve.md) | 1 | fixed |
 | [idle-connections-kill-replicas](idle-connections-kill-replicas.md) | 1 | fixed |
 | [idle-high-side-ignored](idle-high-side-ignored.md) | 1 | fixed |
+| [idle-tie-gets-no-room](idle-tie-gets-no-room.md) | 1 | fixed |
 | [import-band-ignores-tap-control](import-band-ignores-tap-control.md) | 1 | fixed |
 | [import-charge-offset](import-charge-offset.md) | 1 | fixed |
 | [import-commands-fixed-plant](import-commands-fixed-plant.md) | 1 | fixed |
@@ -182,14 +199,24 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [import-scale-factor](import-scale-factor.md) | 1 | fixed |
 | [import-squeezes-hour-labels](import-squeezes-hour-labels.md) | 1 | fixed |
 | [import-wind-loses-error](import-wind-loses-error.md) | 1 | fixed |
+| [invalid-point-keeps-last-state](invalid-point-keeps-last-state.md) | 1 | fixed |
+| [joined-lines-empty-list](joined-lines-empty-list.md) | 1 | fixed |
 | [journal-less-standby-gives-way](journal-less-standby-gives-way.md) | 1 | fixed |
+| [kwh-believed-for-empty-battery](kwh-believed-for-empty-battery.md) | 1 | fixed |
 | [large-backup-keeps-damage](large-backup-keeps-damage.md) | 1 | fixed |
+| [large-grid-skips-room-after-trip](large-grid-skips-room-after-trip.md) | 1 | fixed |
 | [large-summaries-starve-small](large-summaries-starve-small.md) | 1 | fixed |
+| [last-amendment-stops-schedulers](last-amendment-stops-schedulers.md) | 1 | fixed |
+| [last-drain-forgets-stopped-area](last-drain-forgets-stopped-area.md) | 1 | fixed |
+| [last-drain-leaves-archive-behind](last-drain-leaves-archive-behind.md) | 1 | fixed |
+| [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 1 | fixed |
 | [late-amendment-drops-ramps](late-amendment-drops-ramps.md) | 1 | fixed |
 | [late-clock-of-two-stops-all](late-clock-of-two-stops-all.md) | 1 | fixed |
 | [late-dated-mean-pays-wrong-period](late-dated-mean-pays-wrong-period.md) | 1 | fixed |
 | [late-delivery-skips-cycle](late-delivery-skips-cycle.md) | 1 | fixed |
 | [late-echo-flips-tie](late-echo-flips-tie.md) | 1 | fixed |
+| [late-forecast-read-in-later-unit](late-forecast-read-in-later-unit.md) | 1 | fixed |
+| [late-forecast-with-old-bytes-ignored](late-forecast-with-old-bytes-ignored.md) | 1 | fixed |
 | [late-news-undoes-set-feeder](late-news-undoes-set-feeder.md) | 1 | fixed |
 | [late-order](late-order.md) | 1 | fixed |
 | [late-pass-counts-whole-period](late-pass-counts-whole-period.md) | 1 | fixed |
@@ -199,6 +226,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [late-switch-hides-neighbours-orders](late-switch-hides-neighbours-orders.md) | 1 | fixed |
 | [later-outputs-starve-summaries](later-outputs-starve-summaries.md) | 1 | fixed |
 | [later-period-withdraws-first](later-period-withdraws-first.md) | 1 | fixed |
+| [later-plain-file-loses-at-displaced-copy](later-plain-file-loses-at-displaced-copy.md) | 1 | fixed |
 | [leader-clock-denies-all](leader-clock-denies-all.md) | 1 | fixed |
 | [leap-readings-block-going-back](leap-readings-block-going-back.md) | 1 | fixed |
 | [leap-schedule-outlives-skip](leap-schedule-outlives-skip.md) | 1 | fixed |
@@ -213,6 +241,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [long-lead-no-outputs](long-lead-no-outputs.md) | 1 | fixed |
 | [long-outage-drops-paid-readings](long-outage-drops-paid-readings.md) | 1 | fixed |
 | [long-stop-forgives-charger](long-stop-forgives-charger.md) | 1 | fixed |
+| [lost-curve-passes-without-room](lost-curve-passes-without-room.md) | 1 | fixed |
 | [lost-ratings-go-unnoticed](lost-ratings-go-unnoticed.md) | 1 | fixed |
 | [manual-parallel-taps](manual-parallel-taps.md) | 1 | fixed |
 | [margin-causes-overload](margin-causes-overload.md) | 1 | fixed |
@@ -222,12 +251,17 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [mean-hides-contradiction](mean-hides-contradiction.md) | 1 | fixed |
 | [mended-plant-fails-schedule](mended-plant-fails-schedule.md) | 1 | fixed |
 | [mended-store-still-damaged](mended-store-still-damaged.md) | 1 | fixed |
+| [mended-tie-point-leaves-section-with-neighbour](mended-tie-point-leaves-section-with-neighbour.md) | 1 | fixed |
+| [mended-units-block-their-case](mended-units-block-their-case.md) | 1 | fixed |
+| [mending-misses-outputs](mending-misses-outputs.md) | 1 | fixed |
 | [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
 | [minute-late-mean-pays-next-period](minute-late-mean-pays-next-period.md) | 1 | fixed |
 | [misnamed-devices-certified](misnamed-devices-certified.md) | 1 | fixed |
 | [misnamed-list-goes-unseen](misnamed-list-goes-unseen.md) | 1 | fixed |
+| [misnamed-network-goes-unseen](misnamed-network-goes-unseen.md) | 1 | fixed |
 | [misnamed-ties-ignored](misnamed-ties-ignored.md) | 1 | fixed |
 | [more-sun-fails-schedule](more-sun-fails-schedule.md) | 1 | fixed |
+| [move-drops-only-sound-pages](move-drops-only-sound-pages.md) | 1 | fixed |
 | [moved-gateway-keeps-dropped-point](moved-gateway-keeps-dropped-point.md) | 1 | fixed |
 | [moved-replica-never-learnt](moved-replica-never-learnt.md) | 1 | fixed |
 | [named-roof-counts-as-firm](named-roof-counts-as-firm.md) | 1 | fixed |
@@ -243,22 +277,28 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [new-network-moves-lock](new-network-moves-lock.md) | 1 | fixed |
 | [new-network-moves-output-points](new-network-moves-output-points.md) | 1 | fixed |
 | [new-network-swaps-charges](new-network-swaps-charges.md) | 1 | fixed |
+| [new-point-ends-wiped-hold](new-point-ends-wiped-hold.md) | 1 | fixed |
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
 | [next-backup-ends-way-back](next-backup-ends-way-back.md) | 1 | fixed |
 | [next-forecast-skips-closed-cycle](next-forecast-skips-closed-cycle.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
 | [no-rate-a-hides-overload](no-rate-a-hides-overload.md) | 1 | fixed |
 | [numbered-name-taken-for-row](numbered-name-taken-for-row.md) | 1 | fixed |
+| [odd-rows-overload-others](odd-rows-overload-others.md) | 1 | fixed |
 | [old-backup-outranks-newer-inputs](old-backup-outranks-newer-inputs.md) | 1 | fixed |
+| [old-bad-row-hides-latest-charge](old-bad-row-hides-latest-charge.md) | 1 | fixed |
 | [old-dated-delivery-lost-at-takeover](old-dated-delivery-lost-at-takeover.md) | 1 | fixed |
 | [old-disk-overwrites-newer](old-disk-overwrites-newer.md) | 1 | fixed |
 | [old-disk-stays-active](old-disk-stays-active.md) | 1 | fixed |
 | [old-gateways-row-hides-opening](old-gateways-row-hides-opening.md) | 1 | fixed |
 | [old-large-summary-refused](old-large-summary-refused.md) | 1 | fixed |
+| [old-outputs-after-power-cut](old-outputs-after-power-cut.md) | 1 | fixed |
 | [old-release-label-passes-audit](old-release-label-passes-audit.md) | 1 | fixed |
+| [old-row-overrules-new-tie](old-row-overrules-new-tie.md) | 1 | fixed |
 | [old-star-taps-overrated](old-star-taps-overrated.md) | 1 | fixed |
 | [old-state-revives-old-forecast](old-state-revives-old-forecast.md) | 1 | fixed |
 | [old-summary-refused](old-summary-refused.md) | 1 | fixed |
+| [one-declared-drift-stops-all](one-declared-drift-stops-all.md) | 1 | fixed |
 | [one-fast-replica-undoes-correction](one-fast-replica-undoes-correction.md) | 1 | fixed |
 | [one-link-skips-all](one-link-skips-all.md) | 1 | fixed |
 | [one-reading-over-restart-idles-stores](one-reading-over-restart-idles-stores.md) | 1 | fixed |
@@ -301,16 +341,21 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [prepared-file-loses-to-standby](prepared-file-loses-to-standby.md) | 1 | fixed |
 | [price-change-drops-outputs](price-change-drops-outputs.md) | 1 | fixed |
 | [proof-in-neither-archive](proof-in-neither-archive.md) | 1 | fixed |
+| [proxy-holds-back-withdrawal](proxy-holds-back-withdrawal.md) | 1 | fixed |
 | [pruning-takes-new-proofs-pages](pruning-takes-new-proofs-pages.md) | 1 | fixed |
+| [put-to-bad-disk-keeps-outputs](put-to-bad-disk-keeps-outputs.md) | 1 | fixed |
 | [queued-forecast-takes-later-unit](queued-forecast-takes-later-unit.md) | 1 | fixed |
 | [queued-forecasts-pass-for-one](queued-forecasts-pass-for-one.md) | 1 | fixed |
+| [queued-outage-moves-to-another-branch](queued-outage-moves-to-another-branch.md) | 1 | fixed |
 | [queued-readings-are-lost](queued-readings-are-lost.md) | 1 | fixed |
 | [queued-switch-is-lost](queued-switch-is-lost.md) | 1 | fixed |
 | [quick-forecasts-withdraw-outputs](quick-forecasts-withdraw-outputs.md) | 1 | fixed |
+| [ragged-switch-is-forgotten](ragged-switch-is-forgotten.md) | 1 | fixed |
 | [raw-admittance-load-turned-round](raw-admittance-load-turned-round.md) | 1 | fixed |
 | [raw-classic-link-q-made-up](raw-classic-link-q-made-up.md) | 1 | fixed |
 | [raw-idle-vsc-loses-all](raw-idle-vsc-loses-all.md) | 1 | fixed |
 | [raw-plant-on-load-bus-runs](raw-plant-on-load-bus-runs.md) | 1 | fixed |
+| [raw-rate-b-dropped](raw-rate-b-dropped.md) | 1 | fixed |
 | [raw-records-dropped](raw-records-dropped.md) | 1 | fixed |
 | [raw-switched-shunt-not-as-saved](raw-switched-shunt-not-as-saved.md) | 1 | fixed |
 | [raw-voltage-limits-dropped](raw-voltage-limits-dropped.md) | 1 | fixed |
@@ -324,8 +369,11 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [refill-passes-damaged-store](refill-passes-damaged-store.md) | 1 | fixed |
 | [refused-breaker-still-passes](refused-breaker-still-passes.md) | 1 | fixed |
 | [refused-forecast-fills-rows](refused-forecast-fills-rows.md) | 1 | fixed |
+| [refused-plain-file-undoes-later](refused-plain-file-undoes-later.md) | 1 | fixed |
 | [regulating-plant-gets-idle-target-q](regulating-plant-gets-idle-target-q.md) | 1 | fixed |
 | [rehearsal-disk-erases-live](rehearsal-disk-erases-live.md) | 1 | fixed |
+| [rehearsal-feeds-live-area](rehearsal-feeds-live-area.md) | 1 | fixed |
+| [rehearsal-joins-live-pool](rehearsal-joins-live-pool.md) | 1 | fixed |
 | [rehearsal-replaces-backup](rehearsal-replaces-backup.md) | 1 | fixed |
 | [rehearsal-strands-all-clients](rehearsal-strands-all-clients.md) | 1 | fixed |
 | [reimport-misleads-old-area](reimport-misleads-old-area.md) | 1 | fixed |
@@ -338,6 +386,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [renumbering-moves-areas](renumbering-moves-areas.md) | 1 | fixed |
 | [renumbering-unnoticed](renumbering-unnoticed.md) | 1 | fixed |
 | [repeated-order-settles-lost-tie](repeated-order-settles-lost-tie.md) | 1 | fixed |
+| [repeated-period-erases-summary](repeated-period-erases-summary.md) | 1 | fixed |
 | [repeated-row-corrects-nothing](repeated-row-corrects-nothing.md) | 1 | fixed |
 | [repeated-row-dies-with-restart](repeated-row-dies-with-restart.md) | 1 | fixed |
 | [repeated-row-dies-with-standby](repeated-row-dies-with-standby.md) | 1 | fixed |
@@ -368,11 +417,14 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [restore-forgets-open-breaker](restore-forgets-open-breaker.md) | 1 | fixed |
 | [restore-invents-amendment](restore-invents-amendment.md) | 1 | fixed |
 | [restore-keeps-damaged-packs](restore-keeps-damaged-packs.md) | 1 | fixed |
+| [restore-lets-older-plain-file-win](restore-lets-older-plain-file-win.md) | 1 | fixed |
 | [restore-revives-replaced-list](restore-revives-replaced-list.md) | 1 | fixed |
 | [restore-steps-lock-out-renewed](restore-steps-lock-out-renewed.md) | 1 | fixed |
 | [restore-takes-abandoned-upgrade](restore-takes-abandoned-upgrade.md) | 1 | fixed |
+| [restore-undoes-meter-correction](restore-undoes-meter-correction.md) | 1 | fixed |
 | [restore-undone](restore-undone.md) | 1 | fixed |
 | [restored-area-resumes-on-old-tie](restored-area-resumes-on-old-tie.md) | 1 | fixed |
+| [restored-folder-undoes-forecast-while-cut-off](restored-folder-undoes-forecast-while-cut-off.md) | 1 | fixed |
 | [restored-folder-undoes-meter-correction](restored-folder-undoes-meter-correction.md) | 1 | fixed |
 | [restored-pair-forgets](restored-pair-forgets.md) | 1 | fixed |
 | [restored-pair-ignores-landmark](restored-pair-ignores-landmark.md) | 1 | fixed |
@@ -382,7 +434,11 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [restored-tie-misleads-neighbour](restored-tie-misleads-neighbour.md) | 1 | fixed |
 | [retired-replica-signs-renewals](retired-replica-signs-renewals.md) | 1 | fixed |
 | [retirement-drops-last-readings](retirement-drops-last-readings.md) | 1 | fixed |
+| [retracted-switch-stands](retracted-switch-stands.md) | 1 | fixed |
+| [retried-readings-stay-unpaid](retried-readings-stay-unpaid.md) | 1 | fixed |
 | [retries-prolong-outage](retries-prolong-outage.md) | 1 | fixed |
+| [returning-copy-drops-trip](returning-copy-drops-trip.md) | 1 | fixed |
+| [returning-copy-keeps-proof](returning-copy-keeps-proof.md) | 1 | fixed |
 | [revoke-misses-certificate](revoke-misses-certificate.md) | 1 | fixed |
 | [revoke-padded-serial](revoke-padded-serial.md) | 1 | fixed |
 | [revoke-unretires](revoke-unretires.md) | 1 | fixed |
@@ -394,6 +450,9 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [rollback-undoes-meter-correction](rollback-undoes-meter-correction.md) | 1 | fixed |
 | [rolled-forecast-unverifiable](rolled-forecast-unverifiable.md) | 1 | fixed |
 | [room-counts-on-full-plant](room-counts-on-full-plant.md) | 1 | fixed |
+| [room-counts-on-later-wind](room-counts-on-later-wind.md) | 1 | fixed |
+| [room-counts-on-tripped-plant](room-counts-on-tripped-plant.md) | 1 | fixed |
+| [room-ignores-phase-shift](room-ignores-phase-shift.md) | 1 | fixed |
 | [rotation-or-sale-misses-certificate](rotation-or-sale-misses-certificate.md) | 1 | fixed |
 | [row-changed-back-revives-point](row-changed-back-revives-point.md) | 1 | fixed |
 | [rows-above-header-dropped](rows-above-header-dropped.md) | 1 | fixed |
@@ -401,9 +460,11 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [same-numbers-outrank-live](same-numbers-outrank-live.md) | 1 | fixed |
 | [saved-switch-replayed](saved-switch-replayed.md) | 1 | fixed |
 | [saved-taps](saved-taps.md) | 1 | fixed |
+| [schedule-denies-congestion](schedule-denies-congestion.md) | 1 | fixed |
 | [scheduler-takes-percent-for-share](scheduler-takes-percent-for-share.md) | 1 | fixed |
 | [scheduler-undoes-acknowledged-delivery](scheduler-undoes-acknowledged-delivery.md) | 1 | fixed |
 | [search-afar-balances-old-setpoints](search-afar-balances-old-setpoints.md) | 1 | fixed |
+| [second-gateway-taken-for-carrier](second-gateway-taken-for-carrier.md) | 1 | fixed |
 | [second-restart-forgets-loss](second-restart-forgets-loss.md) | 1 | fixed |
 | [second-start-trusts-restored-inputs](second-start-trusts-restored-inputs.md) | 1 | fixed |
 | [seeded-store-is-never-read](seeded-store-is-never-read.md) | 1 | fixed |
@@ -411,6 +472,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [series-hides-rising-load](series-hides-rising-load.md) | 1 | fixed |
 | [set-feeder-keeps-old-charge](set-feeder-keeps-old-charge.md) | 1 | fixed |
 | [shared-compensation-runs-taps-apart](shared-compensation-runs-taps-apart.md) | 1 | fixed |
+| [shared-load-error-gets-no-room](shared-load-error-gets-no-room.md) | 1 | fixed |
 | [shipment-overwrites-newer-delivery](shipment-overwrites-newer-delivery.md) | 1 | fixed |
 | [shipment-undoes-removal](shipment-undoes-removal.md) | 1 | fixed |
 | [short-downtime-overloads-line](short-downtime-overloads-line.md) | 1 | fixed |
@@ -428,6 +490,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [sorted-switching-loses-row](sorted-switching-loses-row.md) | 1 | fixed |
 | [sound-replica-called-rolled-back](sound-replica-called-rolled-back.md) | 1 | fixed |
 | [sound-replica-joins-old-trial](sound-replica-joins-old-trial.md) | 1 | fixed |
+| [span-in-one-cell-is-offset](span-in-one-cell-is-offset.md) | 1 | fixed |
 | [spare-column-brings-back-old-model](spare-column-brings-back-old-model.md) | 1 | fixed |
 | [spare-words-pass](spare-words-pass.md) | 1 | fixed |
 | [spur-capacitor-taken-at-half](spur-capacitor-taken-at-half.md) | 1 | fixed |
@@ -437,6 +500,8 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [stale-outputs-pass-for-valid](stale-outputs-pass-for-valid.md) | 1 | fixed |
 | [stale-upload-list-erases](stale-upload-list-erases.md) | 1 | fixed |
 | [stale-whole](stale-whole.md) | 1 | fixed |
+| [stalled-log-freezes-gateway](stalled-log-freezes-gateway.md) | 1 | fixed |
+| [stalled-log-freezes-outputs](stalled-log-freezes-outputs.md) | 1 | fixed |
 | [standby-and-back](standby-and-back.md) | 1 | fixed |
 | [standby-forgets-its-readings](standby-forgets-its-readings.md) | 1 | fixed |
 | [standby-gateway-undoes-breaker](standby-gateway-undoes-breaker.md) | 1 | fixed |
@@ -448,12 +513,18 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
 | [stated-error-overloads-grid](stated-error-overloads-grid.md) | 1 | fixed |
 | [stated-error-passes-voltage-limit](stated-error-passes-voltage-limit.md) | 1 | fixed |
+| [status-id-passes-as-label](status-id-passes-as-label.md) | 1 | fixed |
 | [step-back-undoes-meter-correction](step-back-undoes-meter-correction.md) | 1 | fixed |
 | [stolen-key-renews-itself](stolen-key-renews-itself.md) | 1 | fixed |
+| [stopped-area-switches-wrong-branch](stopped-area-switches-wrong-branch.md) | 1 | fixed |
 | [stopped-chp-gives-reactive-power](stopped-chp-gives-reactive-power.md) | 1 | fixed |
 | [stopped-copy-loses-old-dated-file](stopped-copy-loses-old-dated-file.md) | 1 | fixed |
 | [stopped-pair-conflicts](stopped-pair-conflicts.md) | 1 | fixed |
+| [stopped-scheduler-takes-half-a-delivery](stopped-scheduler-takes-half-a-delivery.md) | 1 | fixed |
+| [storm-after-gate-skips-cycle](storm-after-gate-skips-cycle.md) | 1 | fixed |
 | [stranded-replica-copies-outsider](stranded-replica-copies-outsider.md) | 1 | fixed |
+| [stream-misses-revoked-withdrawal](stream-misses-revoked-withdrawal.md) | 1 | fixed |
+| [stream-omits-stopped-area](stream-omits-stopped-area.md) | 1 | fixed |
 | [street-grid-refused](street-grid-refused.md) | 1 | fixed |
 | [subfolder-document-goes-unseen](subfolder-document-goes-unseen.md) | 1 | fixed |
 | [substation-not-seen](substation-not-seen.md) | 1 | fixed |
@@ -483,6 +554,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [third-late-change-ignored](third-late-change-ignored.md) | 1 | fixed |
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
 | [traded-twins-pass-for-rerated](traded-twins-pass-for-rerated.md) | 1 | fixed |
+| [transfer-by-api-keeps-sellers-keys](transfer-by-api-keeps-sellers-keys.md) | 1 | fixed |
 | [trial-clock-undoes-meter-correction](trial-clock-undoes-meter-correction.md) | 1 | fixed |
 | [trickle-of-inputs-skips-cycle](trickle-of-inputs-skips-cycle.md) | 1 | fixed |
 | [tripped-converter-holds-voltage](tripped-converter-holds-voltage.md) | 1 | fixed |
@@ -512,10 +584,14 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [unused-row-races-gateways-death](unused-row-races-gateways-death.md) | 1 | fixed |
 | [unverifiable-period-gets-unbooked-outputs](unverifiable-period-gets-unbooked-outputs.md) | 1 | fixed |
 | [unwritable-outputs-go-unbooked](unwritable-outputs-go-unbooked.md) | 1 | fixed |
+| [upgrade-believes-cut-list](upgrade-believes-cut-list.md) | 1 | fixed |
+| [upgrade-cuts-linked-list](upgrade-cuts-linked-list.md) | 1 | fixed |
 | [upgrade-drops-outages](upgrade-drops-outages.md) | 1 | fixed |
 | [upgrade-fills-gap-from-one-row](upgrade-fills-gap-from-one-row.md) | 1 | fixed |
 | [upgrade-pause-changes-mean](upgrade-pause-changes-mean.md) | 1 | fixed |
 | [upgraded-area-drops-late-rows](upgraded-area-drops-late-rows.md) | 1 | fixed |
+| [upgraded-scheduler-revives-old-list](upgraded-scheduler-revives-old-list.md) | 1 | fixed |
+| [upgraded-standby-revives-old-list](upgraded-standby-revives-old-list.md) | 1 | fixed |
 | [void-leader](void-leader.md) | 1 | fixed |
 | [volt-watt](volt-watt.md) | 1 | fixed |
 | [waiting-standby-misses-deadline](waiting-standby-misses-deadline.md) | 1 | fixed |
@@ -547,8 +623,10 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [appended-crl-is-ignored](appended-crl-is-ignored.md) | 2 | fixed |
 | [archive-keeps-damage](archive-keeps-damage.md) | 2 | fixed |
 | [archive-never-flows-back](archive-never-flows-back.md) | 2 | fixed |
+| [area-page-loses-chosen-time](area-page-loses-chosen-time.md) | 2 | fixed |
 | [area-runs-through-restore](area-runs-through-restore.md) | 2 | fixed |
 | [areas-share-state](areas-share-state.md) | 2 | fixed |
+| [audit-fails-during-upgrade](audit-fails-during-upgrade.md) | 2 | fixed |
 | [audit-locks-out-old-area](audit-locks-out-old-area.md) | 2 | fixed |
 | [backup-cannot-go-back](backup-cannot-go-back.md) | 2 | fixed |
 | [backup-drops-last-meter-rows](backup-drops-last-meter-rows.md) | 2 | fixed |
@@ -557,11 +635,13 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [bad-answer-floods-source](bad-answer-floods-source.md) | 2 | fixed |
 | [bad-sector-stops-all](bad-sector-stops-all.md) | 2 | fixed |
 | [bad-sector-stops-standbys-archive](bad-sector-stops-standbys-archive.md) | 2 | fixed |
+| [balance-undoes-stop](balance-undoes-stop.md) | 2 | fixed |
 | [band-ends-move-charge](band-ends-move-charge.md) | 2 | fixed |
 | [bare-period-never-retried](bare-period-never-retried.md) | 2 | fixed |
 | [bound-beaten](bound-beaten.md) | 2 | fixed |
 | [bow-refuses-narrow-set](bow-refuses-narrow-set.md) | 2 | fixed |
 | [broken-row-taken-for-title](broken-row-taken-for-title.md) | 2 | fixed |
+| [bucket-keys-stay-behind](bucket-keys-stay-behind.md) | 2 | fixed |
 | [busbar-change-called-renumbering](busbar-change-called-renumbering.md) | 2 | fixed |
 | [buyer-reads-sellers-payments](buyer-reads-sellers-payments.md) | 2 | fixed |
 | [calm-night-forces-full-q](calm-night-forces-full-q.md) | 2 | fixed |
@@ -589,29 +669,37 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [curves-leave-no-room](curves-leave-no-room.md) | 2 | fixed |
 | [curves-refuse-calm-night](curves-refuse-calm-night.md) | 2 | fixed |
 | [curves-slow-refusal](curves-slow-refusal.md) | 2 | fixed |
+| [cut-off-area-follows-leap](cut-off-area-follows-leap.md) | 2 | fixed |
 | [cut-off-fills-own-disk](cut-off-fills-own-disk.md) | 2 | fixed |
 | [damaged-page-lets-backup-go-back](damaged-page-lets-backup-go-back.md) | 2 | fixed |
 | [damaged-page-reused](damaged-page-reused.md) | 2 | fixed |
 | [damaged-token-stops-area](damaged-token-stops-area.md) | 2 | fixed |
+| [day-hides-overload](day-hides-overload.md) | 2 | fixed |
 | [dead-area-gets-setpoints](dead-area-gets-setpoints.md) | 2 | fixed |
 | [dead-area-hides-avoidable-overload](dead-area-hides-avoidable-overload.md) | 2 | fixed |
 | [dead-bus-area-dispatched](dead-bus-area-dispatched.md) | 2 | fixed |
 | [deep-surplus-misses-deadline](deep-surplus-misses-deadline.md) | 2 | fixed |
+| [deliver-as-root-is-lost](deliver-as-root-is-lost.md) | 2 | fixed |
+| [deliver-refuses-meter-correction](deliver-refuses-meter-correction.md) | 2 | fixed |
 | [delivered-typo-skips-every-cycle](delivered-typo-skips-every-cycle.md) | 2 | fixed |
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | fixed |
 | [draft-lacks-ties](draft-lacks-ties.md) | 2 | fixed |
 | [drill-fails-on-curves-and-weather](drill-fails-on-curves-and-weather.md) | 2 | fixed |
+| [droop-curve-refuses-area](droop-curve-refuses-area.md) | 2 | fixed |
 | [early-buyer-rewrites-sellers-periods](early-buyer-rewrites-sellers-periods.md) | 2 | fixed |
 | [edited-limits-pass-old-summary](edited-limits-pass-old-summary.md) | 2 | fixed |
+| [edited-schedule-misreports-flows](edited-schedule-misreports-flows.md) | 2 | fixed |
 | [emergency-ratings-lifted-unnoticed](emergency-ratings-lifted-unnoticed.md) | 2 | fixed |
 | [empty-copy-calls-valid-list-invalid](empty-copy-calls-valid-list-invalid.md) | 2 | fixed |
 | [empty-object-stops-archive-store](empty-object-stops-archive-store.md) | 2 | fixed |
+| [end-charge-curtails-wind](end-charge-curtails-wind.md) | 2 | fixed |
 | [ended-alarm-idles-batteries](ended-alarm-idles-batteries.md) | 2 | fixed |
 | [enrol-replaces-held-reading](enrol-replaces-held-reading.md) | 2 | fixed |
 | [epoch-seconds-taken-for-steps](epoch-seconds-taken-for-steps.md) | 2 | fixed |
 | [events-miss-last-withdrawal](events-miss-last-withdrawal.md) | 2 | fixed |
+| [explain-denies-binding-line](explain-denies-binding-line.md) | 2 | fixed |
 | [explain-ignores-config](explain-ignores-config.md) | 2 | fixed |
 | [explain-misses-fallback](explain-misses-fallback.md) | 2 | fixed |
 | [export-differs-from-screen](export-differs-from-screen.md) | 2 | fixed |
@@ -640,12 +728,15 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [fixed-substation-stills-feeder-taps](fixed-substation-stills-feeder-taps.md) | 2 | fixed |
 | [flapping-tie-blocks-result](flapping-tie-blocks-result.md) | 2 | fixed |
 | [follower-clock-denies-client](follower-clock-denies-client.md) | 2 | fixed |
+| [forecast-in-kw-redispatches-grid](forecast-in-kw-redispatches-grid.md) | 2 | fixed |
 | [forecast-loses-load-column](forecast-loses-load-column.md) | 2 | fixed |
 | [form-again-claims-all](form-again-claims-all.md) | 2 | fixed |
 | [fraction-spoils-whole-period](fraction-spoils-whole-period.md) | 2 | fixed |
 | [fresh-proof-called-damaged](fresh-proof-called-damaged.md) | 2 | fixed |
 | [fuelled-plant-taken-for-wind](fuelled-plant-taken-for-wind.md) | 2 | fixed |
 | [full-disk-keeps-old-schedule](full-disk-keeps-old-schedule.md) | 2 | fixed |
+| [full-machine-counts-as-standby](full-machine-counts-as-standby.md) | 2 | fixed |
+| [full-summary-voids-frozen-coarse](full-summary-voids-frozen-coarse.md) | 2 | fixed |
 | [further-facet-hides-from-error](further-facet-hides-from-error.md) | 2 | fixed |
 | [future-charge-believed](future-charge-believed.md) | 2 | fixed |
 | [future-meter-row-hides-right-ones](future-meter-row-hides-right-ones.md) | 2 | fixed |
@@ -664,6 +755,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [going-back-to-0-4-drops-outage](going-back-to-0-4-drops-outage.md) | 2 | fixed |
 | [guard-within-margin-dropped](guard-within-margin-dropped.md) | 2 | fixed |
 | [handover-keeps-old-operator](handover-keeps-old-operator.md) | 2 | fixed |
+| [handover-refusal-voids-outputs](handover-refusal-voids-outputs.md) | 2 | fixed |
 | [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
 | [held-answers-lift-deadline](held-answers-lift-deadline.md) | 2 | fixed |
 | [held-charger-clip-forgiven](held-charger-clip-forgiven.md) | 2 | fixed |
@@ -674,6 +766,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [hung-disk-keeps-area](hung-disk-keeps-area.md) | 2 | fixed |
 | [hung-follower-blinds-scheduler](hung-follower-blinds-scheduler.md) | 2 | fixed |
 | [hung-inputs-raise-no-fault](hung-inputs-raise-no-fault.md) | 2 | fixed |
+| [hung-scheduler-serves-old-outputs](hung-scheduler-serves-old-outputs.md) | 2 | fixed |
 | [hunting-taps-leave-band](hunting-taps-leave-band.md) | 2 | fixed |
 | [hurried-schedule-breaks-ramps-for-security](hurried-schedule-breaks-ramps-for-security.md) | 2 | fixed |
 | [hurried-schedule-passes-ramps](hurried-schedule-passes-ramps.md) | 2 | fixed |
@@ -691,15 +784,16 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [kill-costs-failed-period-its-outputs](kill-costs-failed-period-its-outputs.md) | 2 | fixed |
 | [kill-revives-restated-row](kill-revives-restated-row.md) | 2 | fixed |
 | [lagging-source-drops-meter-events](lagging-source-drops-meter-events.md) | 2 | fixed |
+| [large-battery-always-falls-back](large-battery-always-falls-back.md) | 2 | fixed |
 | [large-contingency-outlasts-deadline](large-contingency-outlasts-deadline.md) | 2 | fixed |
 | [large-submits-hold-up-others](large-submits-hold-up-others.md) | 2 | fixed |
 | [largest-grid-ends-hurried](largest-grid-ends-hurried.md) | 2 | fixed |
 | [last-date-crashes-both-schedulers](last-date-crashes-both-schedulers.md) | 2 | fixed |
 | [last-quarter-kills-all](last-quarter-kills-all.md) | 2 | fixed |
-| [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 2 | fixed |
 | [late-change-of-members](late-change-of-members.md) | 2 | fixed |
 | [late-close-overtakes-delay](late-close-overtakes-delay.md) | 2 | fixed |
 | [late-forecast-adds-no-rows](late-forecast-adds-no-rows.md) | 2 | fixed |
+| [late-machine-blinds-gateway-after-restore](late-machine-blinds-gateway-after-restore.md) | 2 | fixed |
 | [late-news-clamped](late-news-clamped.md) | 2 | fixed |
 | [late-pass-counts-lost-minutes](late-pass-counts-lost-minutes.md) | 2 | fixed |
 | [late-pass-has-no-outputs](late-pass-has-no-outputs.md) | 2 | fixed |
@@ -708,10 +802,13 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [late-result-stalls-area](late-result-stalls-area.md) | 2 | fixed |
 | [late-switch-moves-section](late-switch-moves-section.md) | 2 | fixed |
 | [late-tags-drop-meter-values](late-tags-drop-meter-values.md) | 2 | fixed |
+| [late-withdrawal-costs-solve](late-withdrawal-costs-solve.md) | 2 | fixed |
 | [later-outputs-outlast-their-charge](later-outputs-outlast-their-charge.md) | 2 | fixed |
 | [later-reading-drops-gateways-backlog](later-reading-drops-gateways-backlog.md) | 2 | fixed |
 | [learner-looks-like-voter](learner-looks-like-voter.md) | 2 | fixed |
 | [listed-regulator-unchecked](listed-regulator-unchecked.md) | 2 | fixed |
+| [listing-a-machine-blinds-gateway](listing-a-machine-blinds-gateway.md) | 2 | fixed |
+| [live-area-puts-off-its-trade](live-area-puts-off-its-trade.md) | 2 | fixed |
 | [live-files-gone-drops-outages](live-files-gone-drops-outages.md) | 2 | fixed |
 | [live-wipe-never-recovers](live-wipe-never-recovers.md) | 2 | fixed |
 | [load-error-refuses-area](load-error-refuses-area.md) | 2 | fixed |
@@ -720,7 +817,10 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [lone-moved-replica-is-forgotten](lone-moved-replica-is-forgotten.md) | 2 | fixed |
 | [lone-vsc-station-dropped](lone-vsc-station-dropped.md) | 2 | fixed |
 | [long-day-runs-out-of-files](long-day-runs-out-of-files.md) | 2 | fixed |
+| [long-id-gets-no-standby](long-id-gets-no-standby.md) | 2 | fixed |
 | [long-lead-set-feeder](long-lead-set-feeder.md) | 2 | fixed |
+| [long-meter-file-delays-outage](long-meter-file-delays-outage.md) | 2 | fixed |
+| [long-orders-stall-scheduler](long-orders-stall-scheduler.md) | 2 | fixed |
 | [long-outage-list-stalls-new-case](long-outage-list-stalls-new-case.md) | 2 | fixed |
 | [long-queue-holds-other-operators](long-queue-holds-other-operators.md) | 2 | fixed |
 | [long-week-runs-out-of-files](long-week-runs-out-of-files.md) | 2 | fixed |
@@ -736,18 +836,23 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [lower-ratings-called-renumbering](lower-ratings-called-renumbering.md) | 2 | fixed |
 | [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
 | [magnetising-overload](magnetising-overload.md) | 2 | fixed |
+| [many-next-forecasts-skip-cycle](many-next-forecasts-skip-cycle.md) | 2 | fixed |
 | [margin-shown-as-savings](margin-shown-as-savings.md) | 2 | fixed |
 | [mark-keeps-wild-reading](mark-keeps-wild-reading.md) | 2 | fixed |
 | [mat-sheds-refused-limits](mat-sheds-refused-limits.md) | 2 | fixed |
+| [mended-outages-block-their-network](mended-outages-block-their-network.md) | 2 | fixed |
 | [mended-outputs-lack-room](mended-outputs-lack-room.md) | 2 | fixed |
 | [mended-refusal-sticks](mended-refusal-sticks.md) | 2 | fixed |
-| [mending-misses-outputs](mending-misses-outputs.md) | 2 | fixed |
 | [misread-lets-new-faults-in](misread-lets-new-faults-in.md) | 2 | fixed |
 | [miss-blows-up-in-meshes](miss-blows-up-in-meshes.md) | 2 | fixed |
 | [missed-gate-hides-overload](missed-gate-hides-overload.md) | 2 | fixed |
 | [missing-result-no-alarm](missing-result-no-alarm.md) | 2 | fixed |
 | [misspelt-limit-ignored](misspelt-limit-ignored.md) | 2 | fixed |
 | [mistyped-tie-is-for-ever](mistyped-tie-is-for-ever.md) | 2 | fixed |
+| [most-room-sorts-by-reach](most-room-sorts-by-reach.md) | 2 | fixed |
+| [move-deletes-restored-archive](move-deletes-restored-archive.md) | 2 | fixed |
+| [move-ends-hold-for-unread-list](move-ends-hold-for-unread-list.md) | 2 | fixed |
+| [move-forgets-old-answers](move-forgets-old-answers.md) | 2 | fixed |
 | [mvar-reported-as-mw](mvar-reported-as-mw.md) | 2 | fixed |
 | [named-source-dialled-in-clear](named-source-dialled-in-clear.md) | 2 | fixed |
 | [narrow-supplies-slow-solve](narrow-supplies-slow-solve.md) | 2 | fixed |
@@ -755,18 +860,27 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [nearest-safe-is-far](nearest-safe-is-far.md) | 2 | fixed |
 | [negative-reactance-fails-check](negative-reactance-fails-check.md) | 2 | fixed |
 | [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 2 | fixed |
+| [new-area-denied-on-its-way](new-area-denied-on-its-way.md) | 2 | fixed |
 | [new-device-has-no-point](new-device-has-no-point.md) | 2 | fixed |
+| [new-pool-key-blinds-gateway](new-pool-key-blinds-gateway.md) | 2 | fixed |
+| [new-price-drops-forecast-rows](new-price-drops-forecast-rows.md) | 2 | fixed |
 | [no-margin](no-margin.md) | 2 | fixed |
 | [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
+| [notes-stop-upgraded-area](notes-stop-upgraded-area.md) | 2 | fixed |
 | [number-in-title-refuses-forecast](number-in-title-refuses-forecast.md) | 2 | fixed |
+| [old-ack-confirms-other-bytes](old-ack-confirms-other-bytes.md) | 2 | fixed |
+| [old-backup-holds-upgraded-pair](old-backup-holds-upgraded-pair.md) | 2 | fixed |
 | [old-date-hides-cut](old-date-hides-cut.md) | 2 | fixed |
 | [old-disk-console-expires](old-disk-console-expires.md) | 2 | fixed |
 | [old-disk-scheduler-expires](old-disk-scheduler-expires.md) | 2 | fixed |
+| [old-disk-spreads-old-config](old-disk-spreads-old-config.md) | 2 | fixed |
 | [old-disk-standby-expires](old-disk-standby-expires.md) | 2 | fixed |
 | [old-list-revives-ended-outage](old-list-revives-ended-outage.md) | 2 | fixed |
 | [old-reading-replaces-new](old-reading-replaces-new.md) | 2 | fixed |
 | [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | fixed |
+| [one-fallback-leaves-hours-insecure](one-fallback-leaves-hours-insecure.md) | 2 | fixed |
+| [one-miss-forces-stopgap](one-miss-forces-stopgap.md) | 2 | fixed |
 | [one-replica-confirms-wrong-clock](one-replica-confirms-wrong-clock.md) | 2 | fixed |
 | [one-spike-jams-gateway-meter](one-spike-jams-gateway-meter.md) | 2 | fixed |
 | [only-voter-closes-no-gate](only-voter-closes-no-gate.md) | 2 | fixed |
@@ -780,15 +894,19 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [outvoted-clock-lifts-deadline](outvoted-clock-lifts-deadline.md) | 2 | fixed |
 | [overloaded-day-outlasts-deadline](overloaded-day-outlasts-deadline.md) | 2 | fixed |
 | [override-holds-running-neighbours](override-holds-running-neighbours.md) | 2 | fixed |
-| [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | an upgrade step |
+| [oversized-entry-fills-memory](oversized-entry-fills-memory.md) | 2 | fixed |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
+| [owner-column-refused](owner-column-refused.md) | 2 | fixed |
 | [paused-scheduler-publishes-late](paused-scheduler-publishes-late.md) | 2 | fixed |
 | [peak-between-samples-missed](peak-between-samples-missed.md) | 2 | fixed |
 | [penalties-shown-as-money](penalties-shown-as-money.md) | 2 | fixed |
 | [phantom-revocation](phantom-revocation.md) | 2 | fixed |
+| [pinned-day-never-old](pinned-day-never-old.md) | 2 | fixed |
+| [pinned-plant-fails-check](pinned-plant-fails-check.md) | 2 | fixed |
 | [plain-outputs-lack-room](plain-outputs-lack-room.md) | 2 | fixed |
 | [plain-outputs-pass-exchange-limit](plain-outputs-pass-exchange-limit.md) | 2 | fixed |
 | [plan-overloads-pass-plants-limits](plan-overloads-pass-plants-limits.md) | 2 | fixed |
+| [pool-hides-standby-without-proofs](pool-hides-standby-without-proofs.md) | 2 | fixed |
 | [power-cut-stops-schedulers](power-cut-stops-schedulers.md) | 2 | fixed |
 | [pp2-other-meaning](pp2-other-meaning.md) | 2 | fixed |
 | [pp3-second-tap](pp3-second-tap.md) | 2 | fixed |
@@ -800,6 +918,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [put-accepts-unknown-feeder](put-accepts-unknown-feeder.md) | 2 | fixed |
 | [put-holds-up-folder](put-holds-up-folder.md) | 2 | fixed |
 | [put-takes-older-reading](put-takes-older-reading.md) | 2 | fixed |
+| [python-repeat-undoes-hold](python-repeat-undoes-hold.md) | 2 | fixed |
 | [python-short-timeout-sticks](python-short-timeout-sticks.md) | 2 | fixed |
 | [python-unavailable-took-effect](python-unavailable-took-effect.md) | 2 | fixed |
 | [q-of-u-plant-outside-outer](q-of-u-plant-outside-outer.md) | 2 | fixed |
@@ -817,8 +936,10 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [reading-discards-coarse-summary](reading-discards-coarse-summary.md) | 2 | fixed |
 | [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
+| [recover-is-forgotten](recover-is-forgotten.md) | 2 | fixed |
 | [redated-folder-undoes-delivery](redated-folder-undoes-delivery.md) | 2 | fixed |
 | [refreeze-drops-late-alarm](refreeze-drops-late-alarm.md) | 2 | fixed |
+| [refused-forecasts-delay-outage](refused-forecasts-delay-outage.md) | 2 | fixed |
 | [refused-list-freezes-fallback](refused-list-freezes-fallback.md) | 2 | fixed |
 | [refused-meter-never-ages](refused-meter-never-ages.md) | 2 | fixed |
 | [refused-spike-voids-period](refused-spike-voids-period.md) | 2 | fixed |
@@ -827,16 +948,22 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [regulator-step-underrated](regulator-step-underrated.md) | 2 | fixed |
 | [rehearsal-boots-oust-live](rehearsal-boots-oust-live.md) | 2 | fixed |
 | [rehearsal-displaces-stored-proof](rehearsal-displaces-stored-proof.md) | 2 | fixed |
+| [rehearsal-gives-up-contingency](rehearsal-gives-up-contingency.md) | 2 | fixed |
+| [rehearsal-gives-up-room](rehearsal-gives-up-room.md) | 2 | fixed |
 | [rehearsal-landmark-stops-live](rehearsal-landmark-stops-live.md) | 2 | fixed |
 | [rehearsal-renewal-locks-out](rehearsal-renewal-locks-out.md) | 2 | fixed |
 | [reimported-plant-meets-old-row](reimported-plant-meets-old-row.md) | 2 | fixed |
 | [removed-tie-stops-area](removed-tie-stops-area.md) | 2 | fixed |
+| [renamed-network-in-subfolder-unread](renamed-network-in-subfolder-unread.md) | 2 | fixed |
 | [repeated-reading-is-dated-later](repeated-reading-is-dated-later.md) | 2 | fixed |
+| [replaced-machine-claims-area](replaced-machine-claims-area.md) | 2 | fixed |
 | [replay-keeps-older-event](replay-keeps-older-event.md) | 2 | fixed |
 | [replica-starts-on-backup](replica-starts-on-backup.md) | 2 | fixed |
 | [report-unavailable-took-effect](report-unavailable-took-effect.md) | 2 | fixed |
 | [rescaled-load-meets-old-row](rescaled-load-meets-old-row.md) | 2 | fixed |
 | [resent-readings-never-refill](resent-readings-never-refill.md) | 2 | fixed |
+| [restart-blocks-renumbered-network](restart-blocks-renumbered-network.md) | 2 | fixed |
+| [restart-ends-conflict-alarm](restart-ends-conflict-alarm.md) | 2 | fixed |
 | [restart-in-a-tie-lifts-deadline](restart-in-a-tie-lifts-deadline.md) | 2 | fixed |
 | [restart-in-outage-loses-to-older-list](restart-in-outage-loses-to-older-list.md) | 2 | fixed |
 | [restart-out-of-touch-withdraws-outputs](restart-out-of-touch-withdraws-outputs.md) | 2 | fixed |
@@ -850,6 +977,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [restored-folder-undoes-delivery](restored-folder-undoes-delivery.md) | 2 | fixed |
 | [restored-standby-lacks-meter-log](restored-standby-lacks-meter-log.md) | 2 | fixed |
 | [resumed-solve-keeps-old-limits](resumed-solve-keeps-old-limits.md) | 2 | fixed |
+| [retired-area-drops-older-rows](retired-area-drops-older-rows.md) | 2 | fixed |
 | [retired-gateway-holds-restored-pair](retired-gateway-holds-restored-pair.md) | 2 | fixed |
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
 | [returned-store-told-to-pump](returned-store-told-to-pump.md) | 2 | fixed |
@@ -869,7 +997,8 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [ring-turns-shortfall-into-q](ring-turns-shortfall-into-q.md) | 2 | fixed |
 | [rolling-restart-blocks-correction](rolling-restart-blocks-correction.md) | 2 | fixed |
 | [rolling-restart-hides-dead-area](rolling-restart-hides-dead-area.md) | 2 | fixed |
-| [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | an upgrade step |
+| [rolling-trade-loses-value](rolling-trade-loses-value.md) | 2 | fixed |
+| [room-outranks-security-for-good](room-outranks-security-for-good.md) | 2 | fixed |
 | [saturated-machine-stalls-areas](saturated-machine-stalls-areas.md) | 2 | fixed |
 | [saved-evidence-hides-areas](saved-evidence-hides-areas.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
@@ -880,8 +1009,10 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [set-clock-ages-fresh-input](set-clock-ages-fresh-input.md) | 2 | fixed |
 | [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
+| [sftp-retry-spoils-waiting-document](sftp-retry-spoils-waiting-document.md) | 2 | fixed |
 | [shared-clock-skips-cycles](shared-clock-skips-cycles.md) | 2 | fixed |
 | [silent-replica-defeats-clock-check](silent-replica-defeats-clock-check.md) | 2 | fixed |
+| [silent-store-blocks-recent-reads](silent-store-blocks-recent-reads.md) | 2 | fixed |
 | [skip-has-no-limit](skip-has-no-limit.md) | 2 | fixed |
 | [skip-orphans-readings](skip-orphans-readings.md) | 2 | fixed |
 | [skipped-cycle-shown-full](skipped-cycle-shown-full.md) | 2 | fixed |
@@ -895,9 +1026,11 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [slow-leader-forgets-silence](slow-leader-forgets-silence.md) | 2 | fixed |
 | [slow-restore-holds-successor](slow-restore-holds-successor.md) | 2 | fixed |
 | [slow-start-lifts-deadline](slow-start-lifts-deadline.md) | 2 | fixed |
+| [slow-store-starves-searches](slow-store-starves-searches.md) | 2 | fixed |
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
 | [small-load-fails-foreseen-change](small-load-fails-foreseen-change.md) | 2 | fixed |
+| [small-load-rise-withdraws-outputs](small-load-rise-withdraws-outputs.md) | 2 | fixed |
 | [spare-column-voids-old-proofs](spare-column-voids-old-proofs.md) | 2 | fixed |
 | [spare-copy-takes-over-area](spare-copy-takes-over-area.md) | 2 | fixed |
 | [spare-point-holds-wiped-area](spare-point-holds-wiped-area.md) | 2 | fixed |
@@ -917,6 +1050,8 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [standby-waits-for-limping-scheduler](standby-waits-for-limping-scheduler.md) | 2 | fixed |
 | [star-taps-refused](star-taps-refused.md) | 2 | fixed |
 | [starting-machine-denies-area](starting-machine-denies-area.md) | 2 | fixed |
+| [starting-plant-empties-others](starting-plant-empties-others.md) | 2 | fixed |
+| [starved-leader-lingers](starved-leader-lingers.md) | 2 | fixed |
 | [stated-connection-limits-block-summary](stated-connection-limits-block-summary.md) | 2 | fixed |
 | [stated-error-voltage-collapse](stated-error-voltage-collapse.md) | 2 | fixed |
 | [statements-page-claims-fresh](statements-page-claims-fresh.md) | 2 | fixed |
@@ -925,10 +1060,12 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [still-star-taps-counted-on](still-star-taps-counted-on.md) | 2 | fixed |
 | [stopped-dear](stopped-dear.md) | 2 | fixed |
 | [storage-below-minimum](storage-below-minimum.md) | 2 | fixed |
+| [stray-file-costs-areas-lot](stray-file-costs-areas-lot.md) | 2 | fixed |
 | [stuck-meter-never-refused](stuck-meter-never-refused.md) | 2 | fixed |
 | [stuck-outputs-still-served](stuck-outputs-still-served.md) | 2 | fixed |
 | [stuck-reader-blinds-area](stuck-reader-blinds-area.md) | 2 | fixed |
 | [study-blames-old-congestion](study-blames-old-congestion.md) | 2 | fixed |
+| [study-keeps-mended-fallback](study-keeps-mended-fallback.md) | 2 | fixed |
 | [study-takes-later-limits](study-takes-later-limits.md) | 2 | fixed |
 | [submit-outruns-enrolment](submit-outruns-enrolment.md) | 2 | fixed |
 | [surplus-no-schedule](surplus-no-schedule.md) | 2 | fixed |
@@ -939,6 +1076,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [tap-step-judged-without-error](tap-step-judged-without-error.md) | 2 | fixed |
 | [tap-step-refuses-ordinary-day](tap-step-refuses-ordinary-day.md) | 2 | fixed |
 | [tap-step-wider-than-band](tap-step-wider-than-band.md) | 2 | fixed |
+| [thin-follower-hides-dead-area](thin-follower-hides-dead-area.md) | 2 | fixed |
 | [thin-replica-holds-areas](thin-replica-holds-areas.md) | 2 | fixed |
 | [third-late-delivery-unsaid](third-late-delivery-unsaid.md) | 2 | fixed |
 | [thousands-address-read-as-small](thousands-address-read-as-small.md) | 2 | fixed |
@@ -953,7 +1091,9 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [tx-dc-line-backwards](tx-dc-line-backwards.md) | 2 | fixed |
 | [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
 | [tx-self-loop](tx-self-loop.md) | 2 | fixed |
+| [umlaut-area-gets-no-standby](umlaut-area-gets-no-standby.md) | 2 | fixed |
 | [units-cannot-write-folder-stores](units-cannot-write-folder-stores.md) | 2 | fixed |
+| [unkeepable-order-is-dropped](unkeepable-order-is-dropped.md) | 2 | fixed |
 | [unlike-plants-trade-ids](unlike-plants-trade-ids.md) | 2 | fixed |
 | [unmapped-point-blocks-failover](unmapped-point-blocks-failover.md) | 2 | fixed |
 | [unsaved-pause-forgotten](unsaved-pause-forgotten.md) | 2 | fixed |
@@ -1001,6 +1141,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [cold-standby-falls-back](cold-standby-falls-back.md) | 3 | fixed |
 | [collapse-limit-too-low](collapse-limit-too-low.md) | 3 | fixed |
 | [config-takes-any-tolerance](config-takes-any-tolerance.md) | 3 | fixed |
+| [confirmed-leap-still-paid](confirmed-leap-still-paid.md) | 3 | fixed |
 | [console-hides-newest-results](console-hides-newest-results.md) | 3 | fixed |
 | [console-leaves-things-unsaid](console-leaves-things-unsaid.md) | 3 | fixed |
 | [console-refuses-metrics](console-refuses-metrics.md) | 3 | fixed |
@@ -1018,10 +1159,12 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [cut-off-area-hides-stale-input](cut-off-area-hides-stale-input.md) | 3 | fixed |
 | [cut-off-area-hides-unjudged-period](cut-off-area-hides-unjudged-period.md) | 3 | fixed |
 | [cut-off-area-stays-healthy](cut-off-area-stays-healthy.md) | 3 | fixed |
+| [cut-off-machine-alerts-for-all](cut-off-machine-alerts-for-all.md) | 3 | fixed |
 | [cut-off-scheduler-stays-healthy](cut-off-scheduler-stays-healthy.md) | 3 | fixed |
 | [deleted-landmark-still-blocks](deleted-landmark-still-blocks.md) | 3 | fixed |
 | [drill-blames-right-fallback](drill-blames-right-fallback.md) | 3 | fixed |
 | [drill-redates-switch](drill-redates-switch.md) | 3 | fixed |
+| [droop-curve-wastes-rating](droop-curve-wastes-rating.md) | 3 | fixed |
 | [early-gate-falls-back](early-gate-falls-back.md) | 3 | fixed |
 | [emptied-store-passes-for-new](emptied-store-passes-for-new.md) | 3 | fixed |
 | [empty-replica-relays-trial](empty-replica-relays-trial.md) | 3 | fixed |
@@ -1033,6 +1176,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [enrol-hides-standing](enrol-hides-standing.md) | 3 | fixed |
 | [events-omit-gone-running](events-omit-gone-running.md) | 3 | fixed |
 | [explain-blames-slack-line](explain-blames-slack-line.md) | 3 | fixed |
+| [explain-ignores-moved-q](explain-ignores-moved-q.md) | 3 | fixed |
 | [explain-ignores-trial](explain-ignores-trial.md) | 3 | fixed |
 | [explain-misnames-unlisted](explain-misnames-unlisted.md) | 3 | fixed |
 | [explain-misses-skip](explain-misses-skip.md) | 3 | fixed |
@@ -1043,9 +1187,11 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [failed-says-no-shortfall](failed-says-no-shortfall.md) | 3 | fixed |
 | [fallback-changes-unannounced](fallback-changes-unannounced.md) | 3 | fixed |
 | [fallback-held-to-one-side](fallback-held-to-one-side.md) | 3 | fixed |
+| [far-end-date-refused](far-end-date-refused.md) | 3 | fixed |
 | [far-fallback-gets-no-outputs](far-fallback-gets-no-outputs.md) | 3 | fixed |
 | [far-follower-hastens-takeover](far-follower-hastens-takeover.md) | 3 | fixed |
 | [far-link-defeats-clock-check](far-link-defeats-clock-check.md) | 3 | fixed |
+| [feed-cant-read-its-answer](feed-cant-read-its-answer.md) | 3 | fixed |
 | [first-release-outer-holds-plants-firm](first-release-outer-holds-plants-firm.md) | 3 | fixed |
 | [first-state-counts-as-missed](first-state-counts-as-missed.md) | 3 | fixed |
 | [following-stores-refused](following-stores-refused.md) | 3 | fixed |
@@ -1078,10 +1224,10 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [jump-withdraws-silently](jump-withdraws-silently.md) | 3 | fixed |
 | [keep-of-revoked-locks-out](keep-of-revoked-locks-out.md) | 3 | fixed |
 | [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
+| [kept-order-is-missed-later](kept-order-is-missed-later.md) | 3 | fixed |
 | [large-equivalent-refused](large-equivalent-refused.md) | 3 | fixed |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
 | [last-tap-refuses-middling-load](last-tap-refuses-middling-load.md) | 3 | fixed |
-| [late-commit-publishes](late-commit-publishes.md) | 3 | a limit |
 | [later-periods-move-first-outputs](later-periods-move-first-outputs.md) | 3 | fixed |
 | [leap-switch-outranks-later-switch](leap-switch-outranks-later-switch.md) | 3 | fixed |
 | [link-thins-after-fast-fetch](link-thins-after-fast-fetch.md) | 3 | fixed |
@@ -1100,8 +1246,11 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [meter-chart-invents-plan](meter-chart-invents-plan.md) | 3 | fixed |
 | [minority-side-area-stays-healthy](minority-side-area-stays-healthy.md) | 3 | fixed |
 | [missed-setpoint-never-told](missed-setpoint-never-told.md) | 3 | fixed |
+| [move-fails-with-no-fault](move-fails-with-no-fault.md) | 3 | fixed |
+| [move-starts-spare-folder](move-starts-spare-folder.md) | 3 | fixed |
 | [moved-gateway-cant-go-back-to-files](moved-gateway-cant-go-back-to-files.md) | 3 | fixed |
 | [new-area-page-reads-all-history](new-area-page-reads-all-history.md) | 3 | fixed |
+| [new-areas-stay-on-one-machine](new-areas-stay-on-one-machine.md) | 3 | fixed |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | fixed |
 | [new-store-called-damaged](new-store-called-damaged.md) | 3 | fixed |
 | [new-tie-withdraws-outputs](new-tie-withdraws-outputs.md) | 3 | fixed |
@@ -1161,9 +1310,11 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [restored-registry-strands-switch](restored-registry-strands-switch.md) | 3 | fixed |
 | [right-reading-in-the-future](right-reading-in-the-future.md) | 3 | fixed |
 | [rolled-back-archive-store-gets-no-pages](rolled-back-archive-store-gets-no-pages.md) | 3 | fixed |
+| [saved-token-is-replaced](saved-token-is-replaced.md) | 3 | fixed |
 | [savings-without-flexible-area](savings-without-flexible-area.md) | 3 | fixed |
 | [scheduler-metrics-show-old-schedule](scheduler-metrics-show-old-schedule.md) | 3 | fixed |
 | [second-converter-ignored](second-converter-ignored.md) | 3 | fixed |
+| [second-scheduler-exits-if-early](second-scheduler-exits-if-early.md) | 3 | fixed |
 | [second-startdt-sends-no-image](second-startdt-sends-no-image.md) | 3 | fixed |
 | [second-upgrade-waits](second-upgrade-waits.md) | 3 | fixed |
 | [secure-label-hides-lost-load](secure-label-hides-lost-load.md) | 3 | fixed |
@@ -1191,11 +1342,13 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [steep-curve-refused-under-error](steep-curve-refused-under-error.md) | 3 | fixed |
 | [steep-curves-stall-search](steep-curves-stall-search.md) | 3 | fixed |
 | [step-before-first-contact-ages-inputs](step-before-first-contact-ages-inputs.md) | 3 | fixed |
+| [stopped-area-blocks-draft](stopped-area-blocks-draft.md) | 3 | fixed |
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
 | [store-outage-ends-backups-pruning](store-outage-ends-backups-pruning.md) | 3 | fixed |
 | [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | fixed |
 | [strained-error-too-large](strained-error-too-large.md) | 3 | fixed |
 | [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | fixed |
+| [stream-evicted-before-idle](stream-evicted-before-idle.md) | 3 | fixed |
 | [stuck-keys-block-empty-replica](stuck-keys-block-empty-replica.md) | 3 | fixed |
 | [study-differs-from-published](study-differs-from-published.md) | 3 | fixed |
 | [study-omits-branches-with-room](study-omits-branches-with-room.md) | 3 | fixed |
@@ -1217,6 +1370,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [unrated-substation-refused](unrated-substation-refused.md) | 3 | fixed |
 | [unsafe-band-stays-healthy](unsafe-band-stays-healthy.md) | 3 | fixed |
 | [unsaved-proof-no-fault](unsaved-proof-no-fault.md) | 3 | fixed |
+| [unscheduled-mark-missing](unscheduled-mark-missing.md) | 3 | fixed |
 | [unseen-release-costs-summary](unseen-release-costs-summary.md) | 3 | fixed |
 | [unstarted-area-delays-every-gate](unstarted-area-delays-every-gate.md) | 3 | fixed |
 | [unwritable-landmark-stays-healthy](unwritable-landmark-stays-healthy.md) | 3 | fixed |
