@@ -118,6 +118,9 @@ fn a_label_passes_and_so_does_a_column_that_changes_nothing() {
         "reason|broken",
         "owner|Mill Ltd",
         "edition|1",
+        "breaker|Q1|Q2",
+        "plant_name|Mill",
+        "meter_number|1",
         "service_company|Acme",
         "from_bus|3|4",
         "feeder|0|1",
@@ -226,6 +229,11 @@ fn a_label_word_excuses_no_other_word_of_its_name() {
         "ausser_betrieb|true|true",
         "verfügbar|0|0",
         "not_cancelled|false",
+        "breaker|1|0",
+        "plant|decommissioned",
+        "asset_type|existing|planned",
+        "unit|kWp",
+        "%|50",
     ];
     assert_refused(&LISTS, &columns);
     assert_refused(&LISTS[1..2], &["out_of_service|false"]);
@@ -248,6 +256,11 @@ fn a_file_in_force_excuses_only_its_own_unknown_columns() {
     ] {
         assert!(spare(column, cell).check_after(Some(&in_force)).is_err());
     }
+    let emptied = Table::parse("outages.csv", b"id,anlage\n", &["id"])
+        .unwrap()
+        .spare(&["id"]);
+    assert_eq!(emptied.check_after(Some(&in_force)), Ok(()));
+    assert_eq!(in_force.check_after(Some(&emptied)), Ok(()));
     let off = spare("active", "false");
     assert!(off.check_after(Some(&off)).is_err());
 }

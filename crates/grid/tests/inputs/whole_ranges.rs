@@ -78,7 +78,7 @@ fn a_spare_column_that_holds_a_curve_is_refused_and_a_label_is_listed() {
     }
     for (name, cell) in [
         ("note_visits", "8:00 17:30"),
-        ("plant", "yes"),
+        ("plant_name", "yes"),
         ("owner", "Mill: east"),
     ] {
         assert!(

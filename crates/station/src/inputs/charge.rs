@@ -24,9 +24,6 @@ const GAUGE_ERROR: f64 = 0.02;
 /// Vehicles that come late take a charger past its range. This many times past it is another unit.
 const MOST_LEEWAYS: f64 = 50.0;
 
-/// With more rows in range than this for each that seems to be in kWh, those are gauges' faults.
-const MOST_NEARLY_EMPTY: usize = 4;
-
 /// When a store was read and its state, or why that isn't known.
 pub type Reading = Result<(Timestamp, f64), String>;
 
@@ -316,9 +313,9 @@ impl Rows {
         if out_of_range.len() > (table.rows().len() / 2).max(1) {
             return Err(out_of_range.swap_remove(0));
         }
-        // A store that is all but empty is in range in either unit.
+        // A store that is all but empty is in range in either unit. Among more sound rows, it is a gauge's fault.
         match in_kwh.first() {
-            Some(cause) if in_mwh <= MOST_NEARLY_EMPTY * in_kwh.len() => Err(grid::Error::new(
+            Some(cause) if (1..=in_kwh.len()).contains(&in_mwh) => Err(grid::Error::new(
                 CHARGE,
                 "",
                 format!("is it in kWh? {cause}"),

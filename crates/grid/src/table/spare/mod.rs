@@ -26,14 +26,13 @@ impl Spare {
     /// A column of the file in force that is merely unknown goes on passing, or its feed would be cut off.
     pub fn check_after(&self, in_force: Option<&Self>) -> Result<()> {
         let mut problems = Problems::default();
-        for column @ (name, doubt) in &self.columns {
+        let known = in_force.into_iter().flat_map(|it| &it.columns);
+        for (name, doubt) in &self.columns {
+            if doubt.is_of_name() && known.clone().any(|it| it.0 == *name && it.1.is_of_name()) {
+                continue;
+            }
             let name = quoted(name);
             let cause = match doubt {
-                Doubt::Unknown | Doubt::Misspelt(_)
-                    if in_force.is_some_and(|it| it.columns.contains(column)) =>
-                {
-                    continue;
-                }
                 Doubt::Unknown => format!(
                     "{name} is unknown, and would be ignored. If it is only a label, start its name with note_. \
                      If it says whether, when or how much a row counts, list only what holds as it stands, without that column"

@@ -18,6 +18,13 @@ pub enum Doubt {
     Joined,
 }
 
+impl Doubt {
+    /// Whether nothing is known against it but its name.
+    pub fn is_of_name(&self) -> bool {
+        !matches!(self, Self::Says(_))
+    }
+}
+
 pub struct List<'a> {
     table: &'a Table,
     read: &'a [&'a str],
@@ -43,9 +50,11 @@ impl Name {
         let is_end =
             |(end, place): (&String, &String)| is_among(ENDS[0], end) && is_among(ENDS[1], place);
         let has_end = self.0.iter().zip(self.0.iter().skip(1)).take(1).any(is_end);
-        // `service` alone is a flag, and so is `device_service`.
-        let ends_well = self.0.last().is_some_and(|it| it != "service");
-        ends_well && Self(self.0[usize::from(has_end)..].into()).is(LABELS, &[QUALIFIERS])
+        let (rest, last) = (Self(self.0[usize::from(has_end)..].into()), self.0.last());
+        let ends_in = |known: &str| last.is_some_and(|it| is_among(known, it));
+        // `service` is a flag where it ends a name.
+        rest.is(LABELS, &[QUALIFIERS, THINGS]) && !ends_in("service") && !ends_in(THINGS)
+            || rest.is(THINGS, &[NUMBERS]) && ends_in(NUMBERS)
             || PHRASES.contains(&&*self.0.join(" "))
             || self.is(HISTORY, &[MOMENTS])
     }
@@ -97,8 +106,11 @@ fn is_date(cell: &str) -> bool {
 /// Such as `kW`, `Mvar` or `%`.
 fn is_measure(cell: &str) -> bool {
     let cell = cell.to_lowercase();
-    let base = cell.strip_prefix(['k', 'm', 'g']).unwrap_or(&cell);
-    is_among(MEASURES, base) || ["%", "pu", "p.u.", "percent"].contains(&&*cell)
+    let word = cell.split(['_', ' ']).next().unwrap_or_default();
+    let base = word.strip_prefix(['k', 'm', 'g']).unwrap_or(word);
+    is_among(MEASURES, word)
+        || is_among(MEASURES, base)
+        || ["%", "pu", "p.u.", "percent"].contains(&&*cell)
 }
 
 impl<'a> List<'a> {
@@ -123,7 +135,7 @@ impl<'a> List<'a> {
         let is_blank = |cell: &&str| BLANKS.iter().any(|it| it.eq_ignore_ascii_case(cell));
         let cells = Vec::from_iter(cells.filter(|it| !is_blank(it)));
         let passes = cells.is_empty()
-            || self.is_label_by_its_cells(&name, &cells)
+            || self.is_label_by_its_cells((text, &name), &cells)
             || self.changes_nothing(&name, &cells)
             || self.repeats_closed(&name, at);
         (!passes).then(|| self.advice(at, &name, &cells))
@@ -136,16 +148,21 @@ impl<'a> List<'a> {
         let is_known = name.is_label()
             || name.flag().is_some()
             || name.is(FACTORS, &[FILLERS])
-            || name.is("type unit state phase", &[LABELS]);
+            || name.is(
+                "type kind category unit state phase position",
+                &[LABELS, THINGS],
+            )
+            || name.is(THINGS, &[LABELS])
+            || name.is(BUILDING, &[MOMENTS]);
         let is_index = text.is_empty() || text == "Unnamed: 0";
         let is_spelt_plainly = name.0.join("_") == key(text);
         is_known && is_spelt_plainly || self.table.has_line_end && (is_known || is_note || is_index)
     }
 
     /// These names are labels in one export, and qualify their rows in another.
-    fn is_label_by_its_cells(&self, name: &Name, cells: &[&str]) -> bool {
+    fn is_label_by_its_cells(&self, (text, name): (&str, &Name), cells: &[&str]) -> bool {
         let all = |holds: &dyn Fn(&str) -> bool| cells.iter().all(|it| holds(it));
-        let is = |word: &str| name.is(word, &[LABELS, QUALIFIERS]);
+        let is = |word: &str| name.is(word, &[LABELS, QUALIFIERS, THINGS]);
         let is_type = |word: &String| {
             is_among(TYPES, word) || self.is_of_outages && is_among(OUTAGE_TYPES, word)
         };
@@ -153,8 +170,11 @@ impl<'a> List<'a> {
             it.len() == 2 && it.bytes().all(|it| it.is_ascii_uppercase()) && flag(it).is_none()
         };
         // A data frame's index has no name.
-        let is_index = name.0.is_empty() || name.0 == ["unnamed"];
+        let is_index = ["", "#"].contains(&text) || name.0 == ["unnamed"];
         is_index && all(&|it| it.parse::<u64>().is_ok())
+            || name.is(THINGS, &[LABELS])
+                && all(&|it| it.contains(|it: char| it.is_ascii_digit()))
+                && !all(&|it| flag(it).is_some())
             || is("unit") && all(&|it| !is_measure(it))
             || is("state") && all(&is_region)
             || is("phase phases") && all(&|it| it.chars().all(|it| "ABCLNabcln123 -".contains(it)))
@@ -216,7 +236,9 @@ impl<'a> List<'a> {
         let is_mixed = flags.is_some_and(|it| it.contains(&true) && it.contains(&false));
         if name.flag().is_some() || is_mixed || cells.iter().any(is_false) {
             Doubt::Says("whether")
-        } else if !self.is_of_readings && cells.iter().any(|it| is_date(it)) {
+        } else if !(self.is_of_readings || name.has(HISTORY) || name.has("last"))
+            && cells.iter().any(|it| is_date(it))
+        {
             Doubt::Says("when")
         } else if name.is(FACTORS, &[FILLERS]) || cells.iter().any(|it| is_measure(it)) {
             Doubt::Says("how much")

@@ -2,14 +2,17 @@
 
 /// Each is a label by itself.
 pub const LABELS: &str = "note notes comment comments remark remarks label labels description desc info text title edition \
-    name names id uuid guid mrid eic index ref reference tag tags reason cause ticket \
+    name names id uuid guid mrid eic index ref reference reason cause ticket \
     owner operator company customer contact email phone author user manufacturer vendor supplier make brand \
-    model firmware serial technology fuel asset device plant farm park site project equipment element \
-    bus node station substation feeder line branch switch breaker transformer generator meter area zone region \
+    model firmware serial technology fuel farm park site \
+    bus node station substation feeder area zone region \
     location country land county district province municipality city town street address postcode zip \
     latitude longitude lat lon lng coordinates geo voltage vn kv \
     bemerkung bemerkungen kommentar beschreibung bezeichnung grund betreiber eigentümer hersteller standort ort plz";
-/// Each is one only beside another, as in `serial_number`.
+/// A column of such a name holds either a thing's name or its state, as a `breaker` of 0 does.
+pub const THINGS: &str = "asset device plant project equipment element line branch switch breaker transformer generator meter tag tags";
+pub const NUMBERS: &str = "number no nr code key";
+/// Each is a label only beside another, as in `serial_number`.
 pub const QUALIFIERS: &str =
     "number no nr code key type level long short full display external internal std postal service";
 /// These are labels whole.
@@ -30,7 +33,7 @@ pub const TYPES: &str = "load residential household commercial industrial pv sol
     wye delta line cable ol cs transformer generator branch cb ds lbs ls breaker disconnector";
 pub const OUTAGE_TYPES: &str = "planned unplanned forced scheduled maintenance fault broken";
 /// A `unit` that holds one of these says how to read its row's figures.
-pub const MEASURES: &str = "w wh var varh va";
+pub const MEASURES: &str = "w wp wh var varh va watt kilowatt megawatt";
 
 /// These say when a row was written, and not when it counts.
 pub const HISTORY: &str = "created updated update modified changed edited exported received recorded entered \
