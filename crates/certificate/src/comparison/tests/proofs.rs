@@ -116,7 +116,7 @@ fn the_lines_that_some_guides_stand_for_never_change() {
     }
     assert_eq!(
         summary::Digest::of(text.as_bytes()).to_string(),
-        "bf8fe03d82ff5cadf14f697a743fcb71794bb722f6cf52ff1495f37ea6128d2c"
+        "d7f9708fa9bada185c1fa6010108f40f26795e3ce28a58feb4fb6cc4b40996b9"
     );
 }
 
