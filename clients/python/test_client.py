@@ -78,13 +78,16 @@ def test_an_area_beyond_its_limits_is_in_alarm_until_it_is_enrolled_again(admin)
     roomy.fallback.base.SetInParent()
     roomy.fallback.metered_at = status.metered_at
     tight = calls.EnrolRequest.FromString(roomy.SerializeToString())
-    tight.terms.limits.p_mw.CopyFrom(records.Range(low=-0.001, high=0.001))
+    tight.terms.limits.q_mvar.CopyFrom(records.Range(low=100, high=101))
+    tight.fallback.base.q_mvar = 100
 
     def is_refused():
-        return "its summary was refused: its set reaches" in str(admin.alarms().get("a001"))
+        return "its fallback was refused" in str(admin.alarms().get("a001"))
 
     admin.call("Enrol", tight, calls.Done)
     next(view for view in admin.watch("a001") if is_refused())
+    uncertified = records.FALLBACK_REASON_UNCERTIFIED
+    next(view for view in admin.watch("a001") if view.status.basis.fallback == uncertified)
     admin.call("Enrol", roomy, calls.Done)
     assert not is_refused()
     next(view for view in admin.watch("a001") if view.status.basis.HasField("summary"))

@@ -12,3 +12,4 @@ State: fixed. Rank 1.
 - **Tried:** Any contradiction voided the result at first. Several scripts whose meters read next to nothing then lost their results, as an area with a dead meter would. So a reading between the forecast's exchange and none only raises the alarm.
 - **What is left:** Outputs that already stand stay. A forecast that is far too high passes, under the alarm. A meter with the wrong sign now costs an area its outputs and its pay.
 - **Test:** `no_result_is_known_while_it_stands_and_a_restart_does_not_end_it`, in the same file.
+- **After a leap:** The saved alarm at first outlasted clocks that were put back, so that results stayed `unverifiable`. It now ends once its reading is in the future. `tests/bugs/cluster/long-leap-skips-a-day.py --all` failed without that.

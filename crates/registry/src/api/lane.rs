@@ -58,7 +58,7 @@ struct Party {
 
 /// What a read holds while it runs.
 struct Seat {
-    turn: OwnedSemaphorePermit,
+    turn: Option<OwnedSemaphorePermit>,
     share: Share,
     estimate: usize,
     party: Arc<Party>,
@@ -74,9 +74,11 @@ impl ArcWake for Bell {
 }
 
 impl Seat {
+    /// A parked read takes no turn again, since those that hold the turns may be waiting for its fetch.
     async fn run<T>(mut self, read: impl Future<Output = T>) -> (T, Self) {
         let (mut read, bell) = (pin!(read), Arc::new(Bell(Notify::new())));
         let waker = futures::task::waker(bell.clone());
+        let (party, all_parked) = (self.party.clone(), self.all_parked.clone());
         loop {
             if let Poll::Ready(done) = read.as_mut().poll(&mut Context::from_waker(&waker)) {
                 return (done, self);
@@ -86,30 +88,15 @@ impl Seat {
             if timeout(STALL, bell.0.notified()).await.is_ok() {
                 continue;
             }
-            let places = async {
-                (
-                    self.party.parked.acquire().await,
-                    self.all_parked.acquire().await,
-                )
-            };
+            let places = async { (party.parked.acquire().await, all_parked.acquire().await) };
             let _places = tokio::select! {
                 biased;
                 () = bell.0.notified() => continue,
                 places = places => places,
             };
-            drop(self.turn);
+            self.turn = None;
             self.share.resize(PARKED_BYTES.min(self.estimate));
-            bell.0.notified().await;
-            self.turn = self
-                .party
-                .reads
-                .clone()
-                .acquire_owned()
-                .await
-                .expect("it is never closed");
-            while !self.share.resize(self.estimate) {
-                sleep(LOOK_FOR_ROOM).await;
-            }
+            return (read.await, self);
         }
     }
 }
@@ -163,7 +150,7 @@ impl Lane {
         let running = Counted::on(&self.running);
         // These go with the read, which may outlast its caller by a page.
         let seat = Seat {
-            turn,
+            turn: Some(turn),
             share,
             estimate,
             party: party.clone(),

@@ -68,6 +68,7 @@ pub struct Contradicted {
     pub alarm: String,
     /// Whether it shows power that the forecast lacks, and not just less of it.
     pub shows_more: bool,
+    pub read_at: Timestamp,
 }
 
 /// A full summary, and what it was proved for.

@@ -239,7 +239,11 @@ impl State {
         } else if self.is_ready() && (is_tick || self.contradiction.basis != self.basis) {
             let (mut own, now) = (std::mem::take(&mut self.contradiction), self.now.steady);
             self.note_spell(&mut own.spells);
-            // Only a reading that can be judged ends the alarm, and a restart brings none.
+            // The clocks were ahead, so it was held against the forecast of another time.
+            if (self.record.contradicted.iter()).any(|it| it.read_at > self.time() + PERIOD) {
+                self.note(Entry::Contradicted(None));
+            }
+            // Otherwise only a reading that can be judged ends the alarm, and a restart brings none.
             if let Some((expected, reading)) = self.expect_reading(&mut own.spells) {
                 let standing = self.record.contradicted.as_ref();
                 let stage = |it: Option<&Contradicted>| it.map(|it| it.shows_more);
@@ -248,7 +252,11 @@ impl State {
                 let beyond =
                     (expected.or_less()).alarm(reading, share(stage(standing) == Some(true)));
                 let shows_more = beyond.is_some();
-                let found = found.map(|alarm| Contradicted { alarm, shows_more });
+                let found = found.map(|alarm| Contradicted {
+                    alarm,
+                    shows_more,
+                    read_at: reading.0,
+                });
                 let is_due = own.worded.is_none_or(|it| now >= it + REWORDED_AFTER);
                 if found.as_ref() != standing
                     && (stage(found.as_ref()) != stage(standing) || is_due)
