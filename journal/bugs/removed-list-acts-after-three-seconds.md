@@ -8,3 +8,5 @@ State: fixed. Rank 3.
 - **Fix:** It counts from the removal: 2.6 s.
 - **Cost:** A slow search withdraws the outputs until it ends.
 - **Test:** `tests/bugs/deliveries/removed-list-acts-after-three-seconds.py`.
+- **Its set-up was replaced:** It set a fallback with a reading of 45 MW, where the forecast makes -72. Since [such a reading makes a schedule unverifiable](zero-forecast-outranks-meter.md), the period got no rows, even on idle cores. We first suspected load, and the new choice of outputs.
+  The area is right: if that meter is true, outputs that add 112 MW to the exchange don't hold it. So the reading now dates from before the forecast's first period, and contradicts nothing. The fallback and the limits are the same, and an unverifiable result now stops the script.

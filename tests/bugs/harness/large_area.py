@@ -2,7 +2,7 @@
 
 import time
 
-from harness import PERIOD_S, Stuck, until
+from harness import PERIOD_S, Stuck, records, until
 from harness.fleet import Fleet
 from harness.formats import rows_if_any, unix
 
@@ -19,7 +19,10 @@ class Pair(Fleet):
         self.add_scheduler(lambda _: "threads = 1")
         for area in self.areas:
             self.flexgate("admin", "hold", area, "--note", "so that no summary need be waited for")
-        self.feed()
+        # The readings set fallbacks that are far from the forecast. They date from before its first
+        # period, since one that contradicts it makes a schedule unverifiable, with no search.
+        self.read_at = self.first_start - 60
+        self.feed(read_at=self.read_at)
         self.start(*self.schedulers, *self.areas)
         time.sleep(3)
         self.result(self.gate_at(metered_mw))
@@ -28,14 +31,18 @@ class Pair(Fleet):
         self.settle()
 
     def gate_at(self, p_mw):
-        self.meter("a001", p_mw)
+        self.read_at += 1
+        self.meter("a001", p_mw, self.read_at)
         self.expect(
             "the reading", lambda: abs(self.view("a001").status.fallback.p_mw - p_mw) < 1e-6
         )
         return self.gate()
 
     def result(self, cycle):
-        return self.expect("a result", lambda: self.results("a001").get(cycle))
+        result = self.expect("a result", lambda: self.results("a001").get(cycle))
+        if result.verdict == records.VERDICT_UNVERIFIABLE:
+            raise Stuck(f"cycle {cycle} wasn't verified: {result.detail}")
+        return result
 
     def settle(self):
         """Waits until the running rows have stood for 6 s."""
