@@ -13,23 +13,74 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | --- | --- | --- |
 | [gate-starved-by-small-calls](gate-starved-by-small-calls.md) | 1 | open |
 | [retries-keep-registry-down](retries-keep-registry-down.md) | 1 | open |
+| [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 2 | open |
+| [curves-alone-refuse-area](curves-alone-refuse-area.md) | 2 | open |
+| [cut-list-disputes-revision](cut-list-disputes-revision.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
+| [generous-ring-refused](generous-ring-refused.md) | 2 | open |
 | [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
+| [moved-section-is-paid](moved-section-is-paid.md) | 2 | open |
+| [narrow-room-refused](narrow-room-refused.md) | 2 | open |
+| [narrow-supplies-slow-solve](narrow-supplies-slow-solve.md) | 2 | open |
+| [order-shown-as-saving](order-shown-as-saving.md) | 2 | open |
+| [override-lowers-incarnation](override-lowers-incarnation.md) | 2 | open |
+| [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 2 | open |
+| [reading-discards-coarse-summary](reading-discards-coarse-summary.md) | 2 | open |
+| [restart-in-outage-loses-to-older-list](restart-in-outage-loses-to-older-list.md) | 2 | open |
+| [restart-in-storm-stalls-summaries](restart-in-storm-stalls-summaries.md) | 2 | open |
+| [restored-pool-waits-for-no-standby](restored-pool-waits-for-no-standby.md) | 2 | open |
+| [room-is-loose](room-is-loose.md) | 2 | open |
+| [room-omits-unused-energy](room-omits-unused-energy.md) | 2 | open |
+| [rotation-strands-returning-copy](rotation-strands-returning-copy.md) | 2 | open |
+| [saturated-machine-stalls-areas](saturated-machine-stalls-areas.md) | 2 | open |
 | [schedule-beats-own-bound](schedule-beats-own-bound.md) | 2 | open |
-| [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 3 | open |
+| [set-clock-ages-fresh-input](set-clock-ages-fresh-input.md) | 2 | open |
+| [ties-in-disorder-falsify-fallback](ties-in-disorder-falsify-fallback.md) | 2 | open |
+| [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | open |
+| [zigzag-curve-refuses-area](zigzag-curve-refuses-area.md) | 2 | open |
+| [backup-of-ca-locks-out](backup-of-ca-locks-out.md) | 3 | open |
+| [check-takes-an-hour](check-takes-an-hour.md) | 3 | open |
+| [congested-day-solved-five-times](congested-day-solved-five-times.md) | 3 | open |
+| [console-words-mislead](console-words-mislead.md) | 3 | open |
+| [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
-| [generous-ring-refused](generous-ring-refused.md) | 3 | open |
+| [cycle-misses-speed-targets](cycle-misses-speed-targets.md) | 3 | open |
+| [drain-waits-for-registry](drain-waits-for-registry.md) | 3 | open |
+| [feasible-plan-left-out](feasible-plan-left-out.md) | 3 | open |
+| [fetched-inputs-lack-used-forecast](fetched-inputs-lack-used-forecast.md) | 3 | open |
+| [half-cut-follower-holds-up-writes](half-cut-follower-holds-up-writes.md) | 3 | open |
+| [hung-copy-gets-opposite-orders](hung-copy-gets-opposite-orders.md) | 3 | open |
+| [hung-follower-delays-results](hung-follower-delays-results.md) | 3 | open |
+| [idle-areas-stay-with-limping-replica](idle-areas-stay-with-limping-replica.md) | 3 | open |
+| [idle-study-holds-up-outputs](idle-study-holds-up-outputs.md) | 3 | open |
+| [large-put-keeps-memory](large-put-keeps-memory.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
-| [narrow-room-refused](narrow-room-refused.md) | 3 | open |
+| [memory-passes-bound-on-five-replicas](memory-passes-bound-on-five-replicas.md) | 3 | open |
+| [miss-is-never-audited](miss-is-never-audited.md) | 3 | open |
+| [move-makes-renewal-cry-theft](move-makes-renewal-cry-theft.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
+| [new-certificate-strands-copy](new-certificate-strands-copy.md) | 3 | open |
+| [no-archive-by-default](no-archive-by-default.md) | 3 | open |
+| [note-ahead-holds-successor](note-ahead-holds-successor.md) | 3 | open |
+| [plain-sets-shrank](plain-sets-shrank.md) | 3 | open |
+| [plan-curtails-curve-plant](plan-curtails-curve-plant.md) | 3 | open |
+| [pool-messages-mislead](pool-messages-mislead.md) | 3 | open |
+| [q-ramp-between-cycles-unsaid](q-ramp-between-cycles-unsaid.md) | 3 | open |
+| [recover-loses-its-folder](recover-loses-its-folder.md) | 3 | open |
+| [replay-blames-right-outputs](replay-blames-right-outputs.md) | 3 | open |
+| [rerouted-replica-limps-for-ever](rerouted-replica-limps-for-ever.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
-| [room-omits-unused-energy](room-omits-unused-energy.md) | 3 | open |
+| [restart-proves-all-at-scale](restart-proves-all-at-scale.md) | 3 | open |
+| [retired-areas-order-is-silent](retired-areas-order-is-silent.md) | 3 | open |
+| [securable-trips-given-up](securable-trips-given-up.md) | 3 | open |
+| [small-ring-refusal-takes-minute](small-ring-refusal-takes-minute.md) | 3 | open |
 | [street-grids-overstate-miss](street-grids-overstate-miss.md) | 3 | open |
+| [takeover-passes-15-s](takeover-passes-15-s.md) | 3 | open |
 | [thin-leader-delays-gate](thin-leader-delays-gate.md) | 3 | open |
 | [two-clocks-tie](two-clocks-tie.md) | 3 | open |
+| [upgrade-invents-rival-lists](upgrade-invents-rival-lists.md) | 3 | open |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
-| [zigzag-curve-refuses-area](zigzag-curve-refuses-area.md) | 3 | open |
 | [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | ended |
 | [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | an upgrade step |
 | [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | an upgrade step |
@@ -203,6 +254,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [joined-lines-empty-list](joined-lines-empty-list.md) | 1 | fixed |
 | [journal-less-standby-gives-way](journal-less-standby-gives-way.md) | 1 | fixed |
 | [kwh-believed-for-empty-battery](kwh-believed-for-empty-battery.md) | 1 | fixed |
+| [label-hides-open-breaker](label-hides-open-breaker.md) | 1 | fixed |
 | [large-backup-keeps-damage](large-backup-keeps-damage.md) | 1 | fixed |
 | [large-grid-skips-room-after-trip](large-grid-skips-room-after-trip.md) | 1 | fixed |
 | [large-summaries-starve-small](large-summaries-starve-small.md) | 1 | fixed |
@@ -630,7 +682,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [audit-locks-out-old-area](audit-locks-out-old-area.md) | 2 | fixed |
 | [backup-cannot-go-back](backup-cannot-go-back.md) | 2 | fixed |
 | [backup-drops-last-meter-rows](backup-drops-last-meter-rows.md) | 2 | fixed |
-| [backup-of-ca-locks-out](backup-of-ca-locks-out.md) | 2 | fixed |
 | [backup-takes-other-cluster](backup-takes-other-cluster.md) | 2 | fixed |
 | [bad-answer-floods-source](bad-answer-floods-source.md) | 2 | fixed |
 | [bad-sector-stops-all](bad-sector-stops-all.md) | 2 | fixed |
@@ -692,6 +743,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [edited-limits-pass-old-summary](edited-limits-pass-old-summary.md) | 2 | fixed |
 | [edited-schedule-misreports-flows](edited-schedule-misreports-flows.md) | 2 | fixed |
 | [emergency-ratings-lifted-unnoticed](emergency-ratings-lifted-unnoticed.md) | 2 | fixed |
+| [emptied-list-cuts-off-feed](emptied-list-cuts-off-feed.md) | 2 | fixed |
 | [empty-copy-calls-valid-list-invalid](empty-copy-calls-valid-list-invalid.md) | 2 | fixed |
 | [empty-object-stops-archive-store](empty-object-stops-archive-store.md) | 2 | fixed |
 | [end-charge-curtails-wind](end-charge-curtails-wind.md) | 2 | fixed |
@@ -721,7 +773,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [fast-meter-clock](fast-meter-clock.md) | 2 | fixed |
 | [fast-prover-has-last-word](fast-prover-has-last-word.md) | 2 | fixed |
 | [feasible-day-refused](feasible-day-refused.md) | 2 | fixed |
-| [feasible-plan-left-out](feasible-plan-left-out.md) | 2 | fixed |
 | [first-device-has-no-point](first-device-has-no-point.md) | 2 | fixed |
 | [fitted-curve-forces-output](fitted-curve-forces-output.md) | 2 | fixed |
 | [fixed-export-refused](fixed-export-refused.md) | 2 | fixed |
@@ -855,7 +906,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [move-forgets-old-answers](move-forgets-old-answers.md) | 2 | fixed |
 | [mvar-reported-as-mw](mvar-reported-as-mw.md) | 2 | fixed |
 | [named-source-dialled-in-clear](named-source-dialled-in-clear.md) | 2 | fixed |
-| [narrow-supplies-slow-solve](narrow-supplies-slow-solve.md) | 2 | fixed |
 | [narrow-uplink-never-saves](narrow-uplink-never-saves.md) | 2 | fixed |
 | [nearest-safe-is-far](nearest-safe-is-far.md) | 2 | fixed |
 | [negative-reactance-fails-check](negative-reactance-fails-check.md) | 2 | fixed |
@@ -878,6 +928,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [old-list-revives-ended-outage](old-list-revives-ended-outage.md) | 2 | fixed |
 | [old-reading-replaces-new](old-reading-replaces-new.md) | 2 | fixed |
 | [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
+| [one-bad-gauge-stops-area](one-bad-gauge-stops-area.md) | 2 | fixed |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | fixed |
 | [one-fallback-leaves-hours-insecure](one-fallback-leaves-hours-insecure.md) | 2 | fixed |
 | [one-miss-forces-stopgap](one-miss-forces-stopgap.md) | 2 | fixed |
@@ -886,7 +937,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [only-voter-closes-no-gate](only-voter-closes-no-gate.md) | 2 | fixed |
 | [optimal-short-of-published-savings](optimal-short-of-published-savings.md) | 2 | fixed |
 | [order-after-gate-ignored](order-after-gate-ignored.md) | 2 | fixed |
-| [order-shown-as-saving](order-shown-as-saving.md) | 2 | fixed |
 | [outer-cut-by-cautious-limits](outer-cut-by-cautious-limits.md) | 2 | fixed |
 | [outer-facets-hang-console](outer-facets-hang-console.md) | 2 | fixed |
 | [outer-leaves-out-last-tap](outer-leaves-out-last-tap.md) | 2 | fixed |
@@ -933,7 +983,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [raw-records-after-end-ignored](raw-records-after-end-ignored.md) | 2 | fixed |
 | [reactive-study-ignores-capability-curve](reactive-study-ignores-capability-curve.md) | 2 | fixed |
 | [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
-| [reading-discards-coarse-summary](reading-discards-coarse-summary.md) | 2 | fixed |
 | [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
 | [recover-is-forgotten](recover-is-forgotten.md) | 2 | fixed |
@@ -965,7 +1014,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [restart-blocks-renumbered-network](restart-blocks-renumbered-network.md) | 2 | fixed |
 | [restart-ends-conflict-alarm](restart-ends-conflict-alarm.md) | 2 | fixed |
 | [restart-in-a-tie-lifts-deadline](restart-in-a-tie-lifts-deadline.md) | 2 | fixed |
-| [restart-in-outage-loses-to-older-list](restart-in-outage-loses-to-older-list.md) | 2 | fixed |
 | [restart-out-of-touch-withdraws-outputs](restart-out-of-touch-withdraws-outputs.md) | 2 | fixed |
 | [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md) | 2 | fixed |
 | [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
@@ -999,14 +1047,13 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [rolling-restart-hides-dead-area](rolling-restart-hides-dead-area.md) | 2 | fixed |
 | [rolling-trade-loses-value](rolling-trade-loses-value.md) | 2 | fixed |
 | [room-outranks-security-for-good](room-outranks-security-for-good.md) | 2 | fixed |
-| [saturated-machine-stalls-areas](saturated-machine-stalls-areas.md) | 2 | fixed |
 | [saved-evidence-hides-areas](saved-evidence-hides-areas.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
 | [scheduler-restart-drops-outage](scheduler-restart-drops-outage.md) | 2 | fixed |
 | [second-island-unstudied](second-island-unstudied.md) | 2 | fixed |
 | [second-source-stops-meter](second-source-stops-meter.md) | 2 | fixed |
+| [secure-fleet-refuses-itself](secure-fleet-refuses-itself.md) | 2 | fixed |
 | [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | fixed |
-| [set-clock-ages-fresh-input](set-clock-ages-fresh-input.md) | 2 | fixed |
 | [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
 | [sftp-retry-spoils-waiting-document](sftp-retry-spoils-waiting-document.md) | 2 | fixed |
@@ -1086,7 +1133,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [timeline-drops-events](timeline-drops-events.md) | 2 | fixed |
 | [tiny-revision-waives-room](tiny-revision-waives-room.md) | 2 | fixed |
 | [tolerant-set-is-a-stump](tolerant-set-is-a-stump.md) | 2 | fixed |
-| [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | fixed |
 | [two-puts-both-accepted](two-puts-both-accepted.md) | 2 | fixed |
 | [tx-dc-line-backwards](tx-dc-line-backwards.md) | 2 | fixed |
 | [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
@@ -1150,7 +1196,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [costs-from-spreadsheet-refused](costs-from-spreadsheet-refused.md) | 3 | fixed |
 | [coverage-fell](coverage-fell.md) | 3 | fixed |
 | [csv-quoted-decimal-comma](csv-quoted-decimal-comma.md) | 3 | fixed |
-| [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | fixed |
 | [curve-bend-stops-curtailment](curve-bend-stops-curtailment.md) | 3 | fixed |
 | [curves-behind-loops-refused](curves-behind-loops-refused.md) | 3 | fixed |
 | [cut-and-override-block-backups](cut-and-override-block-backups.md) | 3 | fixed |
@@ -1257,7 +1302,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [newer-network-fakes-missed-input](newer-network-fakes-missed-input.md) | 3 | fixed |
 | [no-holes-end-pruning](no-holes-end-pruning.md) | 3 | fixed |
 | [no-tube-shrinks-every-witness](no-tube-shrinks-every-witness.md) | 3 | fixed |
-| [note-ahead-holds-successor](note-ahead-holds-successor.md) | 3 | fixed |
 | [old-409-blocks-handover](old-409-blocks-handover.md) | 3 | fixed |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | fixed |
 | [old-chp-newer-forecast-refused](old-chp-newer-forecast-refused.md) | 3 | fixed |
@@ -1281,7 +1325,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [put-cannot-change-network](put-cannot-change-network.md) | 3 | fixed |
 | [python-long-wait-fails](python-long-wait-fails.md) | 3 | fixed |
 | [python-second-silent-replica](python-second-silent-replica.md) | 3 | fixed |
-| [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 3 | fixed |
 | [quick-readings-starve-summary](quick-readings-starve-summary.md) | 3 | fixed |
 | [quoted-row-taken-for-title](quoted-row-taken-for-title.md) | 3 | fixed |
 | [raised-penalties-inflate-savings](raised-penalties-inflate-savings.md) | 3 | fixed |
@@ -1303,7 +1346,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [rerated-plant-loses-running-outputs](rerated-plant-loses-running-outputs.md) | 3 | fixed |
 | [restart-admits-refused-forecast](restart-admits-refused-forecast.md) | 3 | fixed |
 | [restart-forgets-ration](restart-forgets-ration.md) | 3 | fixed |
-| [restart-proves-all-at-scale](restart-proves-all-at-scale.md) | 3 | fixed |
 | [restart-sends-growing-file-twice](restart-sends-growing-file-twice.md) | 3 | fixed |
 | [restated-row-unverifiable](restated-row-unverifiable.md) | 3 | fixed |
 | [restore-disputes-agreed-tie](restore-disputes-agreed-tie.md) | 3 | fixed |
