@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use disk::{Disk, Format};
 
-use crate::{Document, Holdings, MARKER, Rules};
+use crate::{Document, Holdings, MARKER, Name, Rules};
 
 const FORMAT: Format = Format {
     name: "lot",
@@ -93,7 +93,15 @@ impl Rules {
             !found.contains(*entry) && !is_kept
         };
         let (mut lots, mut waiting) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for ready in all {
+        // As in a request, readings belong to no lot. A look takes them apart from the others.
+        let is_reading = |entry: &str| {
+            entry
+                .parse::<Name>()
+                .is_ok_and(|it| self.is_reading(&it.file))
+        };
+        for mut ready in all {
+            let is_loose = is_reading(&ready.entry);
+            ready.lot.retain(|it| !is_loose && !is_reading(it));
             match ready.lot.iter().find(is_lacking) {
                 Some(lacking) => waiting.push((ready.entry.clone(), lacking.clone())),
                 None => lots.entry(ready.lot.clone()).or_default().push(ready),

@@ -378,9 +378,14 @@ fn read(
             return Ok(Marked::Missing(marked));
         };
         let ready = Ready::read(disk, entry, document, written)?;
-        // The answer to an earlier try must not pass for this one's.
-        if ready.is_some() {
-            _ = disk.remove(&format!("{entry}{ACK}"));
+        // The answer to an earlier try must not pass for this one's. One that waits for its lot keeps its 503.
+        let ack = format!("{entry}{ACK}");
+        let is_put_off = || matches!(disk.read(&ack), Ok(Some(it)) if it.starts_with(b"503"));
+        if ready
+            .as_ref()
+            .is_some_and(|it| it.is_alone() || !is_put_off())
+        {
+            _ = disk.remove(&ack);
         }
         io::Result::Ok(ready.map_or(Marked::Rewritten(written), Marked::Ready))
     };
