@@ -11,6 +11,8 @@ use super::Inputs;
 use super::review_list::{ReviewList, Verdict, revision};
 
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Each MATPOWER case or pandapower network has one of these near its start.
+const MARKS: [&str; 4] = ["baseMVA", "mpc.bus", "pandapowerNet", "\"bus\""];
 
 /// Those that came after the network in force, with whether each counts as refused by now.
 pub fn find<'a>(review_list: &ReviewList<'a>, inputs: &Inputs) -> Vec<(&'a Document, bool)> {
@@ -27,12 +29,24 @@ pub fn find<'a>(review_list: &ReviewList<'a>, inputs: &Inputs) -> Vec<(&'a Docum
             && (it.arrived > network.arrived || revision(network) == Revision::FIRST)
     });
     let bare = |file: &str| file.rsplit('/').next().map(str::to_lowercase);
+    let is_namesake = |it: &Document| bare(&it.id.name.file) == bare(&inputs.network_file);
+    let unread = unread.filter(|it| is_namesake(it) || looks_like_network(&it.bytes));
     let is_refused = |it: &Document| {
         let age = review_list.now.files.duration_since(it.arrived);
-        bare(&it.id.name.file) == bare(&inputs.network_file)
-            || age.unwrap_or_else(|it| it.duration()) >= PATIENCE
+        is_namesake(it) || age.unwrap_or_else(|it| it.duration()) >= PATIENCE
     };
     unread.map(|it| (it, is_refused(it))).collect()
+}
+
+/// Any `.m` or `.json` is kept, and so is an export's manifest. A network that is faulty or cut short must still count, so
+/// this doesn't parse it.
+fn looks_like_network(bytes: &[u8]) -> bool {
+    let mut text = String::from_utf8_lossy(bytes);
+    if text.contains('\0') {
+        // It may be UTF-16.
+        text = text.replace('\0', "").into();
+    }
+    MARKS.iter().any(|it| text.contains(it))
 }
 
 pub fn cause(document: &Document, inputs: &Inputs) -> String {

@@ -177,7 +177,7 @@ impl StationRunner {
             Some(Verdict::Refused(cause)) => Answer::Invalid(cause.clone()),
             Some(Verdict::Replaced) => self.replaced(id, "higher revisions had replaced all of it"),
             Some(Verdict::Unread) => Answer::Pending(judge.misnaming(id).cloned().unwrap_or_else(|| {
-                format!("{file} counts once area.toml names it as the network. The area holds if that takes 10 s")
+                format!("{file} counts once area.toml names it as the network. If it is one, the area holds if that takes 10 s")
             })),
             Some(Verdict::Accepted) | None => return None,
         })
