@@ -142,7 +142,8 @@ impl Gauge {
         self.link_tag = None;
     }
 
-    /// As [`Self::take`]. The main link's good values count, and while it has none, the spare one's.
+    /// As [`Self::take`]. The main link's good values count, and while it has none, the spare one's. So does a
+    /// move that the spare one tells of, since its server may send events there alone.
     pub fn take_from(
         &mut self,
         feed: Feed,
@@ -154,7 +155,10 @@ impl Gauge {
             return self.take(object, is_asked, came, rules);
         }
         let is_believed = self.reading(came.1, rules).is_ok();
-        if feed == Feed::Spare && is_believed {
+        let is_other = |value| self.last.is_some_and(|it| it.value != value);
+        let is_move =
+            !is_asked && self.point.signal.is_state() && self.value(object).is_ok_and(is_other);
+        if feed == Feed::Spare && is_believed && !is_move {
             return false;
         }
         let mut other = self.clone();

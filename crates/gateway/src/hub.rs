@@ -61,6 +61,8 @@ pub struct Hub {
     pub wanted_of_spare: HashSet<u16>,
     /// The stations of which the main link has long lacked some point.
     pub lacking: HashSet<u16>,
+    /// The stations to which a spare link is started.
+    pub spared: HashSet<u16>,
     pub attendance: Attendance,
     /// As [`Masters::points_file`].
     points_file: String,
@@ -185,6 +187,7 @@ impl Hub {
             wanted: HashSet::new(),
             wanted_of_spare: HashSet::new(),
             lacking: HashSet::new(),
+            spared: HashSet::new(),
             points_file: points_file.into(),
             attendance: Attendance::default(),
             image: Image::new(numbered.into_iter(), time),
@@ -348,11 +351,24 @@ impl Hub {
 
     /// That link to these stations is down.
     pub fn lose(&mut self, feed: Feed, stations: &[u16]) {
+        self.doubt(feed, stations);
+        match feed {
+            Feed::Main => self.lacking.retain(|it| !stations.contains(it)),
+            Feed::Spare => self.spared.retain(|it| !stations.contains(it)),
+        }
+    }
+
+    /// The main link has left an interrogation unanswered. If the spare one's start has stopped it, its values are stale.
+    pub fn note_silence(&mut self, station: u16) {
+        if self.spared.contains(&station) {
+            self.doubt(Feed::Main, &[station]);
+            self.wanted_of_spare.insert(station);
+        }
+    }
+
+    fn doubt(&mut self, feed: Feed, stations: &[u16]) {
         let gauges = self.areas.iter_mut().flat_map(|it| &mut it.courier.gauges);
         let own = gauges.filter(|it| it.feed == feed && stations.contains(&it.point.station));
         own.for_each(Gauge::lose);
-        if feed == Feed::Main {
-            self.lacking.retain(|it| !stations.contains(it));
-        }
     }
 }

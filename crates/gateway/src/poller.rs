@@ -41,6 +41,8 @@ pub struct Poller<'a> {
     paces: HashMap<u16, (Instant, Duration)>,
     /// The station that is answering, and until when it is waited for.
     asked: Option<(u16, Instant)>,
+    /// Whether that station has begun to answer.
+    is_answered: bool,
     /// How many rounds have begun since the last good value.
     rounds: u32,
     /// Whether its source has an address that no link uses.
@@ -62,6 +64,7 @@ impl<'a> Poller<'a> {
             waiting: Vec::new(),
             paces: HashMap::new(),
             asked: None,
+            is_answered: false,
             rounds: 0,
             has_spare: false,
             feed: Feed::Main,
@@ -139,6 +142,8 @@ impl Application for Poller<'_> {
             return Ok(());
         }
         let (is_asked, is_negative) = (cause == cause::INTERROGATED, cause & cause::NEGATIVE != 0);
+        self.is_answered |= (is_asked || kind == kind::INTERROGATION)
+            && self.asked.is_some_and(|it| it.0 == station);
         if kind == kind::INTERROGATION && (is_negative || cause == cause::TERMINATION) {
             self.finish(|it| it.0 == station);
         } else if let Some(asked) = self.asked.as_mut().filter(|it| is_asked && it.0 == station) {
@@ -178,6 +183,10 @@ impl Application for Poller<'_> {
         self.look(now);
         let mut hub = self.hub.lock();
         for station in self.stations {
+            // Only a started link gives. If both addresses are one server's, that may have stopped the main link, which asking shows.
+            if self.feed == Feed::Spare && hub.spared.insert(*station) {
+                hub.wanted.insert(*station);
+            }
             let is_wanted = match self.feed {
                 Feed::Main => hub.wanted.remove(station),
                 Feed::Spare => hub.wanted_of_spare.remove(station),
@@ -187,12 +196,19 @@ impl Application for Poller<'_> {
                 self.ask(*station, now);
             }
         }
+        if let Some((station, until)) = self.asked
+            && now >= until
+            && self.feed == Feed::Main
+            && !self.is_answered
+        {
+            hub.note_silence(station);
+        }
         drop(hub);
         self.finish(|it| now >= it.1);
         let is_due = |it: &(u16, Instant)| self.asked.is_none() && now >= it.1;
         let (station, _) = self.waiting.remove(self.waiting.iter().position(is_due)?);
         self.paces.entry(station).or_insert((now, LEAST_GAP)).0 = now;
-        self.asked = Some((station, now + SILENCE));
+        (self.asked, self.is_answered) = (Some((station, now + SILENCE)), false);
         let header = Header {
             kind: kind::INTERROGATION,
             cause: cause::ACTIVATION,

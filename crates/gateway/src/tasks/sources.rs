@@ -66,10 +66,6 @@ impl Links {
             let (stream, peer) = stream.ok().context("it didn't answer within t0")??;
             tracing::info!(address, ?feed, "a source is connected");
             *failure = Failure::default();
-            if feed == Feed::Spare {
-                // If both addresses are one server's, it may have stopped the main link, which asking shows.
-                self.hub.lock().wanted.extend(&self.stations);
-            }
             let now = Instant::now();
             let mut poller = Poller::new(&self.hub, &self.stations, every, now);
             poller.feed = feed;
