@@ -63,6 +63,8 @@ pub struct Hub {
     pub lacking: HashSet<u16>,
     /// The stations to which a spare link is started.
     pub spared: HashSet<u16>,
+    /// Those whose spare link has yet to learn that it is now the main one.
+    pub promoted: HashSet<u16>,
     pub attendance: Attendance,
     /// As [`Masters::points_file`].
     points_file: String,
@@ -188,6 +190,7 @@ impl Hub {
             wanted_of_spare: HashSet::new(),
             lacking: HashSet::new(),
             spared: HashSet::new(),
+            promoted: HashSet::new(),
             points_file: points_file.into(),
             attendance: Attendance::default(),
             image: Image::new(numbered.into_iter(), time),
@@ -356,6 +359,21 @@ impl Hub {
             Feed::Main => self.lacking.retain(|it| !stations.contains(it)),
             Feed::Spare => self.spared.retain(|it| !stations.contains(it)),
         }
+    }
+
+    /// The main link is down. Returns whether a spare one is started, which then takes its place.
+    pub fn promote_spare(&mut self, stations: &[u16]) -> bool {
+        if !stations.iter().any(|it| self.spared.contains(it)) {
+            return false;
+        }
+        let gauges = self.areas.iter_mut().flat_map(|it| &mut it.courier.gauges);
+        for gauge in gauges.filter(|it| stations.contains(&it.point.station)) {
+            gauge.feed = Feed::Main;
+        }
+        self.spared.retain(|it| !stations.contains(it));
+        self.promoted.extend(stations);
+        self.wanted.extend(stations);
+        true
     }
 
     /// The main link has left an interrogation unanswered. If the spare one's start has stopped it, its values are stale.

@@ -72,6 +72,19 @@ impl<'a> Poller<'a> {
         }
     }
 
+    /// Follows [`crate::hub::Hub::promote_spare`].
+    fn note_promotion(&mut self) {
+        if self.feed == Feed::Main {
+            return;
+        }
+        let mut hub = self.hub.lock();
+        for station in self.stations {
+            if hub.promoted.remove(station) {
+                (self.feed, self.has_spare, self.rounds) = (Feed::Main, true, 0);
+            }
+        }
+    }
+
     fn look(&mut self, now: Instant) {
         if now > self.next_look + PAUSE {
             self.pause = Some([self.pause.map_or(self.next_look - LOOK, |it| it[0]), now]);
@@ -131,6 +144,7 @@ impl<'a> Poller<'a> {
 
 impl Application for Poller<'_> {
     fn take(&mut self, message: Asdu, now: Instant) -> Result<()> {
+        self.note_promotion();
         self.look(now);
         let Header {
             kind,
@@ -172,6 +186,7 @@ impl Application for Poller<'_> {
     }
 
     fn give(&mut self, now: Instant) -> Option<Asdu> {
+        self.note_promotion();
         if now >= self.next_round {
             self.next_round = now + self.every;
             self.rounds = self.rounds.saturating_add(1);
@@ -235,6 +250,7 @@ impl Application for Poller<'_> {
 
 impl Drop for Poller<'_> {
     fn drop(&mut self) {
+        self.note_promotion();
         self.hub.lock().lose(self.feed, self.stations);
     }
 }

@@ -1,7 +1,8 @@
 //! Keeps a connection to each source of inputs, and one to another of its addresses while the first lacks points.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -27,24 +28,38 @@ pub async fn poll(
     stations: Vec<u16>,
     tls: Option<Handshake>,
 ) -> Infallible {
+    let failures = Vec::from_iter(source.addresses.iter().map(|_| Mutex::default()));
     let links = Links {
         hub,
         config,
         source,
         stations,
         tls,
+        failures,
     };
-    let addresses = &links.source.addresses;
-    let mut failures = Vec::from_iter(addresses.iter().map(|_| Failure::default()));
+    let mut main = links.open(0, Feed::Main);
     loop {
-        for (place, failure) in failures.iter_mut().enumerate() {
-            tokio::select! {
-                () = links.converse(&addresses[place], Feed::Main, failure) => {}
-                never = links.keep_spare(place) => match never {},
-            }
-            sleep(RETRY).await;
+        let (place, mut spare) = (main.place, None);
+        tokio::select! {
+            () = &mut main.talk => {}
+            never = links.keep_spare(place, &mut spare) => match never {},
         }
+        // A started spare link goes on as the main one, so that no event is missed meanwhile.
+        main = match spare.filter(|_| links.hub.lock().promote_spare(&links.stations)) {
+            Some(spare) => spare,
+            None => {
+                sleep(RETRY).await;
+                links.open((place + 1) % links.source.addresses.len(), Feed::Main)
+            }
+        };
     }
+}
+
+/// A link, which closes when it is dropped.
+struct Open<'a> {
+    /// Which of the source's addresses.
+    place: usize,
+    talk: Pin<Box<dyn Future<Output = ()> + Send + 'a>>,
 }
 
 struct Links {
@@ -53,19 +68,31 @@ struct Links {
     source: Source,
     stations: Vec<u16>,
     tls: Option<Handshake>,
+    /// Each address's last.
+    failures: Vec<Mutex<Failure>>,
 }
 
 impl Links {
+    fn open(&self, place: usize, feed: Feed) -> Open<'_> {
+        let talk = Box::pin(self.converse(place, feed));
+        Open { place, talk }
+    }
+
     /// Until the link fails.
-    async fn converse(&self, address: &str, feed: Feed, failure: &mut Failure) {
-        let config = &self.config;
+    async fn converse(&self, place: usize, feed: Feed) {
+        let (config, address) = (&self.config, self.source.addresses[place].as_str());
+        let failure = || {
+            self.failures[place]
+                .lock()
+                .expect("a panic ends the gateway")
+        };
         let [t0, every] =
             [config.link.t0_s, config.interrogate_every_s].map(|it| Duration::from_secs(it.into()));
         let attempt = async {
             let stream = timeout(t0, connect(address, &self.source, self.tls.as_ref())).await;
             let (stream, peer) = stream.ok().context("it didn't answer within t0")??;
             tracing::info!(address, ?feed, "a source is connected");
-            *failure = Failure::default();
+            *failure() = Failure::default();
             let now = Instant::now();
             let mut poller = Poller::new(&self.hub, &self.stations, every, now);
             poller.feed = feed;
@@ -74,23 +101,23 @@ impl Links {
             while_trusted(peer, converse(stream, link, &mut poller, &Notify::new())).await
         };
         let Err(error) = attempt.await;
-        if let Some(cause) = failure.news(&error) {
+        if let Some(cause) = failure().news(&error) {
             tracing::warn!(address, "a source is not connected: {cause}");
         }
     }
 
     /// Tries the other addresses in turn, whenever the `main` one lacks something.
-    async fn keep_spare(&self, main: usize) -> Infallible {
-        let addresses = &self.source.addresses;
-        let others = addresses[main + 1..].iter().chain(&addresses[..main]);
-        let mut others = Vec::from_iter(others.map(|it| (it, Failure::default())));
+    async fn keep_spare<'a>(&'a self, main: usize, spare: &mut Option<Open<'a>>) -> Infallible {
+        let others = Vec::from_iter((main + 1..self.source.addresses.len()).chain(0..main));
         while !others.is_empty() {
-            for (address, failure) in &mut others {
+            for place in &others {
                 self.await_lack(true).await;
+                let open = spare.insert(self.open(*place, Feed::Spare));
                 tokio::select! {
-                    () = self.converse(address, Feed::Spare, failure) => {}
+                    () = &mut open.talk => {}
                     () = self.await_lack(false) => {}
                 }
+                *spare = None;
                 sleep(RETRY).await;
             }
         }
