@@ -17,6 +17,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [curves-alone-refuse-area](curves-alone-refuse-area.md) | 2 | open |
 | [cut-list-disputes-revision](cut-list-disputes-revision.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
+| [doubt-pays-held-energy-again](doubt-pays-held-energy-again.md) | 2 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 2 | open |
 | [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
 | [moved-section-is-paid](moved-section-is-paid.md) | 2 | open |
@@ -36,6 +37,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [schedule-beats-own-bound](schedule-beats-own-bound.md) | 2 | open |
 | [set-clock-ages-fresh-input](set-clock-ages-fresh-input.md) | 2 | open |
 | [ties-in-disorder-falsify-fallback](ties-in-disorder-falsify-fallback.md) | 2 | open |
+| [tilted-charger-ends-summaries](tilted-charger-ends-summaries.md) | 2 | open |
 | [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | open |
 | [zigzag-curve-refuses-area](zigzag-curve-refuses-area.md) | 2 | open |
 | [backup-of-ca-locks-out](backup-of-ca-locks-out.md) | 3 | open |
