@@ -36,6 +36,18 @@ The test was written after the fix. So three faults were planted by hand in the 
 
 An older script, `new-case-lifts-ramps`, then found a needless refusal. A case added a twin that nothing told from the others, and `units.csv` named them afresh in the same look. Rule 3 failed, since the old elements couldn't be found. A list that came with the network may now say which is meant.
 
+## Several changes in a period
+
+At first only a list's last change counted. A tester, a model, showed that [a second change blocked the network](bugs/second-mended-list-blocks-its-network.md), and that [a list that was put back let it in](bugs/rolled-back-list-lets-network-in.md). The options were weighed by reading.
+
+| compare the list in force with | outcome |
+| --- | --- |
+| Any revision of the period | The way back still passes for going ahead |
+| The one from before the period's first change | A real change before or after the mending blocks the network |
+| Each revision with the next, in order (chosen) | One step goes ahead, and that holds until a step undoes it, or none of the mended rows is left |
+
+Both roles remember 16 changes, so that a busy feed can't fill a disk or a search of the history.
+
 ## What is left
 
 - Nothing tells a real change from a mended list if the change is just what the next network's numbers would ask for. That takes a network within a period for bus numbers, or a second for rows.

@@ -37,8 +37,8 @@ pub struct List<'a> {
     pub rows: Vec<Mention>,
     /// The rows that stand beside the network in force.
     pub in_force: Vec<Mention>,
-    /// Those that they replaced a moment ago, beside that same network.
-    pub below: Option<Vec<Mention>>,
+    /// Those that stood before each of the last period's changes, beside that same network. Oldest first.
+    pub below: Vec<Vec<Mention>>,
     /// The networks that `rows` may have been written for. Those in force need none.
     pub bases: Vec<Origin<'a>>,
 }
@@ -77,6 +77,11 @@ struct Fate {
     moved: Option<String>,
     /// Where that went which it meant, if this is known.
     went: Option<Place>,
+}
+
+impl List<'_> {
+    /// How many of a period's changes are remembered.
+    pub const MOST_BELOW: usize = 16;
 }
 
 impl Target {
@@ -202,8 +207,12 @@ impl<'a> Fitting<'a> {
         let (file, rows) = (list.file, &list.rows[..]);
         let says = said(rows, |it| self.offered.place(it));
         let onward = self.passage(self.in_force, self.offered);
-        let ahead_of = (list.below.as_deref())
-            .filter(|below| self.restates(&list.in_force, below, self.in_force, false));
+        let may_go_ahead = |it: &Mention| it.target.is_by_buses() || !onward.has_moved(it);
+        let ahead_of = self
+            .ahead_of(&list.in_force, &list.below, |now, then| {
+                self.is_mended(now, then)
+            })
+            .filter(|_| list.in_force.iter().all(may_go_ahead));
         if ahead_of.is_none() {
             let listed = HashSet::<_>::from_iter(rows.iter().map(|it| (&it.target, &it.about)));
             let repeated = list.in_force.iter();
@@ -235,16 +244,58 @@ impl<'a> Fitting<'a> {
     }
 
     /// Whether the rows in force have followed some of the elements `below` them into the offered network.
-    pub fn has_gone_ahead(&self, in_force: &[Mention], below: &[Mention]) -> bool {
-        self.votes(in_force, below, self.offered).contains(&true)
+    pub fn has_gone_ahead(&self, in_force: &[Mention], below: &[Vec<Mention>]) -> bool {
+        self.ahead_of(in_force, below, |_, _| true).is_some()
+    }
+
+    /// The revision from which a list went over to the offered network's numbers, by a step that `counts`,
+    /// unless it has left them since. Where two buses trade numbers, only the order tells the way back.
+    fn ahead_of<'r>(
+        &self,
+        in_force: &'r [Mention],
+        below: &'r [Vec<Mention>],
+        counts: impl Fn(&[Mention], &[Mention]) -> bool,
+    ) -> Option<&'r [Mention]> {
+        let onward = self.passage(self.in_force, self.offered);
+        let follows = |now, then| self.votes(now, then, self.offered).contains(&true);
+        let all = Vec::from_iter(below.iter().map(Vec::as_slice).chain([in_force]));
+        let (mut first, mut ahead) = (all[0], None::<[&[Mention]; 2]>);
+        for step in all.windows(2) {
+            let (then, now) = (step[0], step[1]);
+            let Some([_, mended]) = ahead else {
+                // It may have taken several steps to mend every row.
+                let mut from = [then, first].into_iter();
+                ahead = (from.find(|it| follows(now, it) && counts(now, it))).map(|it| [it, now]);
+                continue;
+            };
+            let listed = HashSet::<_>::from_iter(now.iter().map(|it| (&it.target, &it.about)));
+            let stays =
+                |it: &Mention| onward.has_moved(it) && listed.contains(&(&it.target, &it.about));
+            if follows(then, now) || !mended.iter().any(stays) {
+                (first, ahead) = (now, None);
+            }
+        }
+        ahead.map(|it| it[0])
+    }
+
+    /// Whether each row that the offered network would move says there what an `earlier` one said in the
+    /// one in force, or puts something new at a bus. Rows may have been dropped.
+    fn is_mended(&self, rows: &[Mention], earlier: &[Mention]) -> bool {
+        let onward = self.passage(self.in_force, self.offered);
+        let then = said(earlier, |it| onward.fate(it).went);
+        let known = HashSet::<_>::from_iter(earlier.iter().map(|it| &it.about));
+        rows.iter().filter(|it| onward.has_moved(it)).all(|it| {
+            it.is_said(&then, self.offered.place(&it.target))
+                || matches!(it.target, Target::Bus(_)) && !known.contains(&it.about)
+        })
     }
 
     fn misfit(&self, file: &str, is_waiting: bool, cause: &str) -> String {
         let name = self.name;
         match is_waiting {
             true => format!(
-                "{file}: it may have the numbers of the {name} that is refused, and waits for that. From \
-                 there to this one, {cause}"
+                "{file}: it may have the numbers of the {name} that was refused, and waits for that. From \
+                 there to this one, {cause}. If that {name} has been withdrawn, deliver {file} again"
             ),
             false => format!(
                 "{name}: it would move a row of {file}, as it came before the {name} was kept: {cause}. If \

@@ -180,10 +180,9 @@ impl Desk {
         let (Ok(inputs), CASE) = (&base.set.value, &*refused.id.name.file) else {
             return;
         };
-        let below = grounds.just_below(timestamp(refused.arrived));
-        let below = below.map(|(name, it)| (name.clone(), it.clone())).collect();
+        let below = |file: &str| grounds.just_below(file, timestamp(refused.arrived));
         let start = self.state().reader.start;
-        for list in inputs.lists_ahead_of(&refused.bytes, &below, start) {
+        for list in inputs.lists_ahead_of(&refused.bytes, below, start) {
             let versions = versions(&base.version, &list);
             self.state().stranded.insert(list, versions);
         }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use documents::{Document, File, Files, Holdings, Id, Revision, Snapshot, Terms};
-use grid::{Layout, Origin, PERIOD};
+use grid::{Layout, List, Origin, PERIOD};
 use jiff::Timestamp;
 use ledger::InputFile;
 use tokio::time::timeout;
@@ -31,12 +31,15 @@ pub struct Grounds {
     bases: BTreeMap<Id, Vec<Vec<Arc<Basis>>>>,
     /// Members of lots that needn't be waited for.
     pub done: BTreeSet<Id>,
-    /// What each list was before its last change, if that came after the case. Each has the date of that change.
-    pub below: Files,
+    /// What each list was before each of its last changes since the case, oldest first, with the change's date.
+    below: BTreeMap<String, Vec<File>>,
 }
 
-/// By list, the version of it that was searched from, and what it was before its last change.
-pub type Changes = BTreeMap<String, (InputFile, Option<(u64, File)>)>;
+/// The version that changed a list, and what that was before, with the date of the change.
+type Change = (u64, File);
+
+/// By list, the version of it that was searched from, and its last changes, oldest first.
+pub type Changes = BTreeMap<String, (InputFile, Vec<Change>)>;
 
 /// Documents that are judged together.
 pub struct Offer<'a> {
@@ -99,7 +102,7 @@ impl Grounds {
         Self {
             bases,
             done,
-            below: Files::new(),
+            below: BTreeMap::new(),
         }
     }
 
@@ -109,8 +112,8 @@ impl Grounds {
         for list in taken.iter().filter(|it| is_list(it)) {
             let file = &list.id.name.file;
             let below = base.get(file).filter(|it| it.bytes != list.bytes);
-            let below = below.map(|it| (file.clone(), File::new(it.bytes.clone(), list.arrived)));
-            self.below.extend(below);
+            let below = below.map(|it| File::new(it.bytes.clone(), list.arrived));
+            self.below.entry(file.clone()).or_default().extend(below);
         }
         if taken.iter().any(|it| it.id.name.file == CASE) {
             self.below.clear();
@@ -133,15 +136,18 @@ impl Grounds {
         }
     }
 
-    /// The lists that changed within a period of this time, as they were before.
-    pub fn just_below(&self, time: Timestamp) -> impl Iterator<Item = (&String, &File)> {
-        (self.below.iter())
-            .filter(move |it| time.duration_since(timestamp(it.1.delivered)) < PERIOD)
+    /// What a list was before each change within a period of this time, oldest first.
+    pub fn just_below(&self, file: &str, time: Timestamp) -> Vec<&[u8]> {
+        let all = self.below.get(file).map_or(&[][..], Vec::as_slice);
+        let last = all[all.len().saturating_sub(List::MOST_BELOW)..].iter();
+        let recent = last.filter(|it| time.duration_since(timestamp(it.delivered)) < PERIOD);
+        recent.map(|it| &*it.bytes).collect()
     }
 }
 
-/// Saves a search of the registry's history for each list that has changed just once.
+/// Saves a search of the registry's history for each list of which every recent change has been seen.
 pub fn note_changes(changes: &mut Changes, old: &Shared, new: &Shared) {
+    let case = new.version.files.get(CASE).map_or(0, |it| it.version);
     for name in LISTS {
         let (Some(then), Some(now)) = (old.version.files.get(name), new.version.files.get(name))
         else {
@@ -150,19 +156,19 @@ pub fn note_changes(changes: &mut Changes, old: &Shared, new: &Shared) {
         if now.version != old.version.version + 1 {
             continue;
         }
-        let change = match then.digest == now.digest {
-            true => changes
-                .get(name)
-                .filter(|it| it.0 == *then)
-                .map(|it| it.1.clone()),
-            false => Some(old.set.files.get(name).map(|it| {
-                (
-                    now.version,
-                    File::new(it.bytes.clone(), system_time(now.dated)),
-                )
-            })),
+        let is_recent = |dated: Timestamp| now.dated.duration_since(dated) < PERIOD;
+        let mut all = match changes.get(name).filter(|it| it.0 == *then) {
+            Some(known) => known.1.clone(),
+            None if then.version <= case || !is_recent(then.dated) => Vec::new(),
+            None => continue,
         };
-        changes.extend(change.map(|it| (name.into(), (now.clone(), it))));
+        if then.digest != now.digest {
+            all.retain(|it| is_recent(timestamp(it.1.delivered)));
+            let dated = |it: &File| File::new(it.bytes.clone(), system_time(now.dated));
+            all.extend(old.set.files.get(name).map(|it| (now.version, dated(it))));
+            all.drain(..all.len().saturating_sub(List::MOST_BELOW));
+        }
+        changes.insert(name.into(), (now.clone(), all));
     }
 }
 
@@ -215,9 +221,8 @@ impl Terms<Inputs> for Offer<'_> {
                     Some(Origin { layout, is_waiting })
                 })
             });
-            let below = self.grounds.just_below(self.time).find(|it| it.0 == file);
             Past {
-                below: below.map(|it| &*it.1.bytes),
+                below: self.grounds.just_below(file, self.time),
                 bases: bases.collect(),
             }
         })
@@ -288,10 +293,14 @@ impl Desk {
 
     /// [`Grounds::below`] for a case of that date. While the registry's history is out of reach, it gives
     /// those that it knows.
-    async fn below(&self, version: &ledger::Inputs, dated: Timestamp) -> Files {
+    async fn below(
+        &self,
+        version: &ledger::Inputs,
+        dated: Timestamp,
+    ) -> BTreeMap<String, Vec<File>> {
         let mut is_in_reach = self.state().has_read;
         let case = version.files.get(CASE).map_or(0, |it| it.version);
-        let mut below = Files::new();
+        let mut below = BTreeMap::new();
         for name in LISTS {
             let is_recent =
                 |it: &&InputFile| it.version > case && dated.duration_since(it.dated) < PERIOD;
@@ -299,49 +308,49 @@ impl Desk {
                 continue;
             };
             let known = self.state().changes.get(name).cloned();
-            let change = match known.filter(|it| it.0 == *file) {
+            let changes = match known.filter(|it| it.0 == *file) {
                 Some(known) => known.1,
                 None if !is_in_reach => continue,
                 None => {
-                    let search = timeout(HISTORY_PATIENCE, self.last_change(name, file, case));
-                    let Ok(Ok(found)) = search.await else {
+                    let search = self.last_changes(name, file, case, dated.min(file.dated));
+                    let Ok(Ok(found)) = timeout(HISTORY_PATIENCE, search).await else {
                         is_in_reach = false;
                         continue;
                     };
                     found
                 }
             };
-            (self.state().changes).insert(name.into(), (file.clone(), change.clone()));
-            below.extend(
-                change
-                    .filter(|it| it.0 > case)
-                    .map(|it| (name.into(), it.1)),
-            );
+            (self.state().changes).insert(name.into(), (file.clone(), changes.clone()));
+            let changes = changes.into_iter().filter(|it| it.0 > case);
+            below.insert(name.into(), changes.map(|it| it.1).collect());
         }
         below
     }
 
-    /// The version that last changed a file's bytes, if that is after `since`, and what those were before.
-    async fn last_change(
+    /// The changes of a file's bytes after the version `since`, and within a period of this time.
+    async fn last_changes(
         &self,
         name: &str,
         file: &InputFile,
         since: u64,
-    ) -> anyhow::Result<Option<(u64, File)>> {
-        let mut file = file.clone();
+        time: Timestamp,
+    ) -> anyhow::Result<Vec<Change>> {
+        let (mut file, mut changes) = (file.clone(), Vec::new());
         for _ in 0..MOST_LOOKED_BACK {
-            if file.version <= since.max(1) {
+            let is_old = file.version <= since.max(1) || time.duration_since(file.dated) >= PERIOD;
+            if is_old || changes.len() == List::MOST_BELOW {
                 break;
             }
             let mut version = self.client.inputs_at(file.version - 1).await?;
             let earlier = version.files.remove(name).unwrap_or_default();
             if earlier.digest != file.digest {
                 let dated = |it| (file.version, File::new(it, system_time(file.dated)));
-                return Ok(self.bytes_of(&earlier).await?.map(dated));
+                changes.extend(self.bytes_of(&earlier).await?.map(dated));
             }
             file = earlier;
         }
-        Ok(None)
+        changes.reverse();
+        Ok(changes)
     }
 
     /// What a file was before it became this.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use documents::Files;
 use grid::matpower::Case;
 use grid::{Fitting, Layout, List, Mention, Origin, Target};
 use jiff::Timestamp;
@@ -12,8 +11,8 @@ use super::{CASE, CONTINGENCIES, INTERFACES, Inputs, LISTS, LOADS, METER, OUTAGE
 /// What is known of one list beyond its rows.
 #[derive(Default)]
 pub struct Past<'a> {
-    /// What it was a moment before the one in force, beside the same case.
-    pub below: Option<&'a [u8]>,
+    /// As [`List::below`].
+    pub below: Vec<&'a [u8]>,
     pub bases: Vec<Origin<'a>>,
 }
 
@@ -45,8 +44,9 @@ impl Inputs {
                 file,
                 rows: self.mentions(file, start),
                 in_force: before.mentions(file, start),
-                below: (below.filter(|_| !is_same_case))
-                    .and_then(|it| before.read_list(file, it, start)),
+                below: (below.iter().filter(|_| !is_same_case))
+                    .filter_map(|it| before.read_list(file, it, start))
+                    .collect(),
                 bases,
             };
             (fitting.get_or_insert_with(|| Fitting::new(CASE, before.layout(), self.layout())))
@@ -56,21 +56,23 @@ impl Inputs {
     }
 
     /// The lists that have followed their elements into another `case`, from what they were `below`.
-    pub(crate) fn lists_ahead_of(
+    pub(crate) fn lists_ahead_of<'a>(
         &self,
         case: &[u8],
-        below: &Files,
+        below: impl Fn(&str) -> Vec<&'a [u8]>,
         start: Timestamp,
     ) -> Vec<String> {
-        let Some(next) = (!below.is_empty()).then(|| layout_of(case)).flatten() else {
+        let changed = Vec::from_iter(LISTS.into_iter().filter(|it| !below(it).is_empty()));
+        let Some(next) = (!changed.is_empty()).then(|| layout_of(case)).flatten() else {
             return Vec::new();
         };
         let fitting = Fitting::new(CASE, self.layout(), &next);
-        let ahead = below.iter().filter(|(file, it)| {
-            (self.read_list(file, &it.bytes, start))
-                .is_some_and(|it| fitting.has_gone_ahead(&self.mentions(file, start), &it))
+        let ahead = changed.into_iter().filter(|file| {
+            let below = below(file).into_iter();
+            let below = Vec::from_iter(below.filter_map(|it| self.read_list(file, it, start)));
+            fitting.has_gone_ahead(&self.mentions(file, start), &below)
         });
-        ahead.map(|it| it.0.clone()).collect()
+        ahead.map(String::from).collect()
     }
 
     fn read_list(&self, file: &str, bytes: &[u8], start: Timestamp) -> Option<Vec<Mention>> {

@@ -199,7 +199,7 @@ fn a_new_case_moves_no_area_and_no_profile_to_another_bus() {
     let last = following(traded("a,3", ""), 3);
     let last = reader().parse(&last, Some((&lists, &between))).unwrap();
     let past = |name: &str| Past {
-        below: first.get(name).map(|it| &*it.bytes),
+        below: Vec::from_iter(first.get(name).map(|it| &*it.bytes)),
         bases: Vec::new(),
     };
     assert_eq!(last.check_lists(&between, reader().start, past), Ok(()));

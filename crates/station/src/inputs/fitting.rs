@@ -102,7 +102,8 @@ impl Terms<Inputs> for Offer<'_, '_> {
                 in_force: mentions(previous, file),
                 below: (!is_same_network)
                     .then(|| self.below(file, inputs))
-                    .flatten(),
+                    .flatten()
+                    .unwrap_or_default(),
                 bases: bases.collect(),
             };
             if !list.rows.is_empty() {
@@ -179,35 +180,46 @@ impl<'a> Offer<'a, '_> {
         })
     }
 
-    /// What a list said just before it went ahead of the `offered` network.
-    fn below(&self, file: &str, offered: &Inputs) -> Option<Vec<Mention>> {
+    /// As [`List::below`], for the `offered` network.
+    fn below(&self, file: &str, offered: &Inputs) -> Option<Vec<Vec<Mention>>> {
         let (before, previous) = self.in_force?;
         let network = self.new.get(&*offered.network_file);
         let came = network.map_or(self.review_list.now.files, |it| it.arrived);
-        let [below, _] = last_change(self.review_list, file, previous, came)?;
-        let mut files = before.clone();
-        files.insert(file.into(), below.to_file());
-        let inputs = documents::parse(&self.reader, &files, self.in_force).ok()?;
-        Some(mentions(&inputs, file))
+        let all = last_changes(self.review_list, file, previous, came);
+        let read = |below: &&Document| {
+            let mut files = before.clone();
+            files.insert(file.into(), below.to_file());
+            let inputs = documents::parse(&self.reader, &files, self.in_force).ok()?;
+            Some(mentions(&inputs, file))
+        };
+        Some(all.split_last()?.1.iter().filter_map(read).collect())
     }
 }
 
-/// The accepted documents before and after a list's last change, if that came after the network in force, and
-/// within a period of this time. A list with new bus numbers may be sent just ahead of its network.
-pub fn last_change<'a>(
+/// The accepted documents that changed a list after the network in force, and within a period of this time,
+/// led by the one before them. A list with new bus numbers may be sent just ahead of its network.
+pub fn last_changes<'a>(
     review_list: &ReviewList<'a>,
     file: &str,
     inputs: &Inputs,
     time: SystemTime,
-) -> Option<[&'a Document; 2]> {
-    let (all, network) = (review_list.accepted(file), &inputs.network_file);
-    let change = all.windows(2).rfind(|it| it[0].bytes != it[1].bytes)?;
-    let (context, standing) = (&change[1].context, &review_list.highest(network)?.id);
-    let came_after = !context.lot.contains(standing)
-        && (context.bases.iter()).any(|it| it.of(network).last() == Some(standing));
-    let is_recent = time < change[1].arrived + grid::PERIOD.unsigned_abs();
-    (came_after && is_recent && !mentions(inputs, file).is_empty())
-        .then_some([change[0], change[1]])
+) -> Vec<&'a Document> {
+    let (mut all, network) = (review_list.accepted(file), &inputs.network_file);
+    let Some(Document { id: standing, .. }) = review_list.highest(network) else {
+        return Vec::new();
+    };
+    all.dedup_by(|later, earlier| later.bytes == earlier.bytes);
+    let counts = |change: &&&Document| {
+        let context = &change.context;
+        !context.lot.contains(standing)
+            && (context.bases.iter()).any(|it| it.of(network).last() == Some(standing))
+            && time < change.arrived + grid::PERIOD.unsigned_abs()
+    };
+    let changes = all.iter().skip(1).rev().take(List::MOST_BELOW);
+    match changes.take_while(counts).count() {
+        count if count == 0 || mentions(inputs, file).is_empty() => Vec::new(),
+        count => all.split_off(all.len() - count - 1),
+    }
 }
 
 /// Whether the rest of a lot needn't wait for this member: it is accepted, or is no model and only came too late.

@@ -7,7 +7,7 @@ use agent::{MeterRows, Tie};
 use documents::{Document, Holdings, Id, Name, Revision, Snapshot};
 
 use super::charge::Charges;
-use super::fitting::{NAMING, last_change};
+use super::fitting::{NAMING, last_changes};
 use super::forecasts::{self, Forecasts, Issue};
 use super::meter::Meter;
 use super::model::Reader;
@@ -390,9 +390,9 @@ impl Judge {
             .filter_map(|it| review_list.highest(it));
         used.extend(highest.map(|it| &it.id));
         let changes = inputs.into_iter().flat_map(|inputs| {
-            NAMING.map(|file| last_change(review_list, file, inputs, review_list.now.files))
+            NAMING.map(|file| last_changes(review_list, file, inputs, review_list.now.files))
         });
-        used.extend(changes.flatten().flatten().map(|it| &it.id));
+        used.extend(changes.flatten().map(|it| &it.id));
         // Until then it isn't known which readings are in the future, or which are a store's.
         let knows_all = self.horizon.cycle.is_some() && inputs.is_some();
         let mut spent = Vec::new();

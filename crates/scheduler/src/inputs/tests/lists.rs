@@ -163,7 +163,7 @@ fn a_new_case_moves_no_row_of_any_list() {
         let [then, now] = [&then, &files].map(|it| Inputs::parse(it, None).unwrap());
         let (layout, is_waiting) = (then.layout(), false);
         let past = |_: &str| Past {
-            below: None,
+            below: Vec::new(),
             bases: vec![grid::Origin { layout, is_waiting }],
         };
         let empty = Inputs::parse(&with(&[2, 1], &[]), None).unwrap();
