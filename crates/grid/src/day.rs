@@ -302,6 +302,15 @@ impl Day {
         self.band[0].midpoint(self.band[1])
     }
 
+    /// All that its loads and fixed plants carry, per unit, before any cancel at a bus.
+    pub fn gross_load(&self, period: usize) -> f64 {
+        let each = self
+            .loads
+            .iter()
+            .map(|it| it.injection(&self.profiles[period]));
+        each.map(|it| it.norm()).sum()
+    }
+
     /// Whether its sets are proved by comparison networks, as those of a tree with curves are. Before 0.6.0 none were.
     #[inline]
     pub fn is_compared(&self) -> bool {

@@ -179,7 +179,6 @@ impl StationRunner {
 
         let like = self.studied.borrow().clone().map(|it| it.0);
         let rest = self.step(|state| {
-            state.check_meter()?;
             let case = state.case_to_follow(setting, like.as_ref());
             case.map(|it| state.rest_of(it, setting.is_live))
         });
@@ -194,7 +193,18 @@ impl StationRunner {
         private: Option<Vec<u8>>,
         rehearsal: Option<Rehearsal>,
     ) -> Result<Checked, Rejection> {
-        let (rest, orders) = self.to_check(setting, delivery, private)?;
+        let (rest, mut orders) = self.to_check(setting, delivery, private)?;
+        if let Err(alarm) = self.step(|state| state.check_meter()) {
+            // With no rows at all, a peak that the forecast rightly has would go unrelieved.
+            let schedule = orders.schedule.as_mut().expect("it was delivered");
+            (schedule.duty, schedule.evidence) = (Duty::Approach, None);
+            schedule.index.clear();
+            let rejection = Rejection::unverifiable(alarm);
+            let verdict = rejection.verification.verdict;
+            self.post
+                .send(Event::Failed((orders, None).into(), verdict));
+            return Err(rejection);
+        }
         if let Some(checked) = rehearsal.and_then(|it| it.confirm(&rest, &orders)) {
             return Ok(checked);
         }

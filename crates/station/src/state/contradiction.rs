@@ -76,12 +76,8 @@ impl Expected {
         let cases = ways
             .iter()
             .flat_map(|it| day.band.map(|voltage| (&it[..], voltage)));
-        let gross: f64 = figures
-            .fixed
-            .iter()
-            .chain(&figures.plan)
-            .map(|it| it.norm() * base)
-            .sum();
+        let planned: f64 = figures.plan.iter().map(|it| it.norm()).sum();
+        let gross = base * (day.gross_load(0) + planned);
         let drift = match day.forecast_error == Default::default() {
             true => drift_mva(day) + UNSTATED * gross,
             false => drift_mva(day),
@@ -339,6 +335,12 @@ impl State {
             true => standing_at(edge - PERIOD + NEAR)?,
             false => standing_at(time - NEAR).unwrap_or(0),
         };
+        // With no rows, the plant holds the exchange that the last ones made.
+        let held = spells
+            .iter()
+            .take(last + 1)
+            .rposition(|it| it.output.is_some());
+        let first = held.map_or(first, |it| it.min(first));
         let near = spells
             .iter_mut()
             .skip(first)
