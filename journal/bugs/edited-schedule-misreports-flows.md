@@ -7,5 +7,5 @@ State: fixed. Rank 2.
 - **Cause:** An edited schedule kept the flows and the findings of the solve before it.
 - **Fix:** Each period gets a power flow in which the generators take up the difference. The flows, voltages, violations and congested lines come from that, and the alarms about room from [the audit](../audit-of-room.md).
 - **Cost:** A power flow and an audit of the intact grid for each period of an edit.
-- **Left:** Its contingencies still count as unchecked, and say so. The desk's files are those of the solve.
+- **Left:** Its contingencies still count as unchecked, and say so. The desk's files are those of the solve. So are the flows of later periods, [if the deadline is too near](../late-changes.md#slow-cores).
 - **Test:** `tests/bugs/schedules/edited-schedule-misreports-flows.py`.

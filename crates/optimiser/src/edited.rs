@@ -5,12 +5,17 @@ use summary::{Element, Kind, Shortage, VoltageShortage};
 
 use crate::audit::Audit;
 use crate::crew::Crew;
-use crate::margin::{Voltages, stated, worst_by_branch};
-use crate::{Bus, GridState, Outlook, Problem, Rules, WhatIf};
+use crate::margin::{Voltages, stated, worst_by_branch, worst_by_bus};
+use crate::{Bus, GridState, Outcome, Outlook, Problem, Rules, WhatIf};
+
+/// The time is looked at after so many periods for each thread.
+const PERIODS_A_LOOK: usize = 4;
 
 pub struct Edited {
     /// Their breaches are the overloads, and the voltages that are out of range.
     pub periods: Vec<GridState>,
+    /// How many of them there was time for. The rest are as they were solved.
+    pub studied: usize,
     /// In the intact grid, each from the worst.
     pub shortages: Vec<Shortage>,
     pub voltage_shortages: Vec<VoltageShortage>,
@@ -19,49 +24,68 @@ pub struct Edited {
 impl Edited {
     /// Takes the areas as they now are, and for each period the solved dispatch and what is drawn besides.
     /// A period for which no power flow is found stays as it was solved.
-    pub fn new(problem: Problem, solved: &[GridState], more: &[Vec<(Bus, Complex)>]) -> Self {
+    /// The first is always studied, since it is acted on, and the others in order while it `has_time`.
+    pub fn new(
+        problem: Problem,
+        solved: &Outcome,
+        more: &[Vec<(Bus, Complex)>],
+        has_time: &dyn Fn() -> bool,
+    ) -> Self {
         let rules = &Rules {
             contingencies: Vec::new(),
             ..problem.rules.clone()
         };
-        let Problem {
-            grid,
-            outlooks,
-            areas,
-            ..
-        } = problem;
-        Crew::with(problem.useful_threads(), |crew| {
-            let each = outlooks.iter().zip(solved).zip(more);
-            let periods = crew.map(each, |((outlook, state), more)| {
-                let responses = &rules.responses;
-                let what_if = WhatIf {
-                    grid,
-                    responses,
-                    outlook,
-                    state,
-                };
-                let found = what_if.with_more(more);
-                found.map_or_else(|| state.clone(), |it| with_breaches(problem, outlook, it))
-            });
-            let audit = Audit {
+        let (grid, outlooks, threads) = (problem.grid, problem.outlooks, problem.useful_threads());
+        let misses = stated(rules, outlooks.len(), problem.areas);
+        let flow = |period: usize| {
+            let (outlook, state) = (&outlooks[period], &solved.periods[period]);
+            let what_if = WhatIf {
                 grid,
-                rules,
-                outlooks: outlooks.iter().collect(),
-                states: periods.iter().collect(),
-                misses: &stated(rules, outlooks.len(), areas),
+                responses: &rules.responses,
+                outlook,
+                state,
             };
-            let strains = (0..).zip(audit.branches(crew, &|| true));
-            let shortages = strains.flat_map(|(period, it)| {
-                (it.found.into_iter()).map(move |it| it.named(grid, rules, period))
-            });
-            Self {
-                shortages: worst_by_branch(shortages.collect()),
-                voltage_shortages: Voltages(problem)
-                    .shortages(&periods, &audit.voltages(crew))
-                    .0,
-                periods,
+            let found = what_if.with_more(&more[period]);
+            found.map_or_else(|| state.clone(), |it| with_breaches(problem, outlook, it))
+        };
+        let (mut periods, mut shortages, mut needs) = (Vec::new(), Vec::new(), Vec::new());
+        Crew::with(threads, |crew| {
+            while periods.len() < outlooks.len() {
+                let count = match (periods.len(), has_time()) {
+                    (_, true) => PERIODS_A_LOOK * threads.max(1),
+                    (0, false) => 1,
+                    (_, false) => break,
+                };
+                let some = periods.len()..outlooks.len().min(periods.len() + count);
+                periods.extend(crew.map(some.clone(), flow));
+                let audit = Audit {
+                    grid,
+                    rules,
+                    outlooks: outlooks[some.clone()].iter().collect(),
+                    states: periods[some.clone()].iter().collect(),
+                    misses: &misses[some.clone()],
+                };
+                for (period, strains) in some.zip(audit.branches(crew, &|| true)) {
+                    let found = strains.found.iter();
+                    shortages.extend(found.map(|it| it.named(grid, rules, period as u32)));
+                }
+                needs.extend(audit.voltages(crew));
             }
-        })
+        });
+        let studied = periods.len();
+        let is_left = |period: u32| period as usize >= studied;
+        let left = solved.shortages.iter().filter(|it| is_left(it.period));
+        shortages.extend(left.filter(|it| it.contingency.is_none()).cloned());
+        let mut voltage_shortages = Voltages(problem).shortages(&periods, &needs).0;
+        let left = solved.voltage_shortages.iter();
+        voltage_shortages.extend(left.filter(|it| is_left(it.period)).cloned());
+        periods.extend_from_slice(&solved.periods[studied..]);
+        Self {
+            periods,
+            studied,
+            shortages: worst_by_branch(shortages),
+            voltage_shortages: worst_by_bus(voltage_shortages),
+        }
     }
 }
 

@@ -47,6 +47,8 @@ const LEFT_TO_AMEND: f64 = 1.0 / 3.0;
 /// An amended schedule is offered in a lull, which ends as it is published. So a long one costs nothing unless that fails.
 const LEAST_LULL: Duration = Duration::from_secs(3);
 const TRIES_IN_A_LULL: u32 = 4;
+/// An amendment's power flows get one such part of the time that is left, so that it can still be uploaded.
+const STUDIES_IN_TIME: u32 = 3;
 
 /// Topics of alarms.
 const UNUSABLE: &str = "unusable";
@@ -98,6 +100,12 @@ impl Window {
     fn solve_time(self) -> Duration {
         let share = |ends| (ends - Instant::now()) / SOLVES_IN_TIME;
         self.ends.map_or(Clock::solve_time(None), share)
+    }
+
+    fn study_until(self, upload: Duration) -> Option<Instant> {
+        let now = Instant::now();
+        let spare = |ends: Instant| (ends - now).saturating_sub(upload);
+        self.ends.map(|ends| now + spare(ends) / STUDIES_IN_TIME)
     }
 
     fn when_left(self, share: f64) -> Option<Instant> {
@@ -342,11 +350,13 @@ impl Gate {
                     .max(LEAST_LULL)
                     .as_millis() as u32;
                 let now = self.client.call(Refreeze { cycle, lull_ms }).await?;
+                let until = window.study_until(candidates.longest_try);
                 let schedule = amend::amended(
                     &candidate.solved.inputs,
                     (&candidate.schedule, &candidate.solved.plan),
                     &candidate.frozen,
                     &now,
+                    &|| until.is_none_or(|it| Instant::now() < it),
                 )?;
                 (candidate, now.into(), schedule.into())
             }

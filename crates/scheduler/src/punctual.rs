@@ -8,11 +8,15 @@ use std::time::{Duration, Instant};
 use optimiser::{Haste, Hurry};
 use tokio::sync::oneshot;
 
+use crate::clock::SOLVES_IN_TIME;
+
 /// In quarters of the time to the deadline: when the stopgap's solve begins, how long that has
 /// before it hurries, and when its answer is sent.
 const STOPGAP_START: f64 = 1.5;
 const STOPGAP_TIME: f64 = 0.4;
 const LAST_CALL: f64 = 3.6;
+/// An answer may still have to be amended. On slow cores, that is left this share of what the rough stopgap took.
+const TO_AMEND: f64 = 0.5;
 
 /// From then on, the solve leaves its cores to the rough stopgap until that is ready.
 const GIVING_WAY: f64 = 2.0;
@@ -63,6 +67,12 @@ impl Allowance {
         self.running.get().map_or(Duration::from_millis(20), left)
     }
 
+    /// In quarters.
+    fn last_call(&self, rough_took: Duration) -> f64 {
+        let took = (self.running.get()).map_or(0.0, |it| rough_took.div_duration_f64(it.1));
+        LAST_CALL.min((f64::from(SOLVES_IN_TIME) - TO_AMEND * took).max(0.0))
+    }
+
     /// For work that begins `after` so many quarters, and hurries after `own` more.
     fn haste(&self, after: f64, own: f64) -> Haste {
         self.running.get().map_or(Haste::None, |&(at, quarter)| {
@@ -99,7 +109,7 @@ pub fn solve_in_time<T: Send>(
         let first = sender.write().expect("no holder panics").take();
         first.map(|it| it.send(answer)).is_some()
     };
-    let (stopgap, rough_is_done) = (&stopgap, &OnceLock::new());
+    let (stopgap, rough_took) = (&stopgap, &OnceLock::new());
     let unfinished = std::thread::scope(|scope| {
         let (_running, ended) = channel::<()>();
         scope.spawn(move || {
@@ -118,16 +128,17 @@ pub fn solve_in_time<T: Send>(
             let (ready, made) = channel();
             scope.spawn(move || {
                 let own_haste = || haste(STOPGAP_START, STOPGAP_TIME);
+                let began = Instant::now();
                 let kinds = [Stopgap::Rough, Stopgap::Unguarded].into_iter();
                 for kind in kinds.take_while(|_| own_haste() < Haste::Cancelled) {
                     // The solve must not wait for one that has crashed.
                     let answer = catch_unwind(AssertUnwindSafe(|| stopgap(kind, &own_haste)));
                     answer.ok().flatten().map(|it| ready.send(it));
-                    _ = rough_is_done.set(());
+                    _ = rough_took.set(began.elapsed());
                 }
-                _ = rough_is_done.set(());
+                _ = rough_took.set(began.elapsed());
             });
-            if lasts_until(LAST_CALL) {
+            if lasts_until(allowance.last_call(*rough_took.wait())) {
                 made.try_iter()
                     .last()
                     .or_else(|| made.recv().ok())
@@ -136,7 +147,7 @@ pub fn solve_in_time<T: Send>(
         });
         let answer = solve(&|| {
             if allowance.left(GIVING_WAY).is_zero() {
-                rough_is_done.wait();
+                rough_took.wait();
             }
             haste(0.0, 1.0)
         });
@@ -262,6 +273,13 @@ mod tests {
             &Weak::new(),
         );
         assert_eq!(result.try_recv(), Ok(Some([Haste::None; 2])));
+    }
+
+    #[test]
+    fn a_slow_stopgap_is_sent_early_enough_to_be_amended() {
+        let allowance = from_now(Duration::from_secs(10));
+        let calls = [0, 5, 20, 100].map(|it| allowance.last_call(Duration::from_secs(it)));
+        assert_eq!(calls, [LAST_CALL, LAST_CALL, 3.0, 0.0]);
     }
 
     #[test]

@@ -18,7 +18,7 @@ pub use plans::{price_plans, true_cost};
 pub use room::{Lack, is_harmed_by_room, with_room};
 pub use shortage::{Needs, Shortages, shortages, worst_by_branch};
 pub use sums::{margins, stated};
-pub use voltage::Voltages;
+pub use voltage::{Voltages, worst_by_bus};
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -91,12 +91,8 @@ impl Voltages<'_> {
                 }
             }
         }
-        let lack = |it: &VoltageShortage| (it.voltage_pu - it.limit_pu).abs();
         let sum = all.iter().map(lack).sum();
-        all.sort_by(|a, b| lack(b).total_cmp(&lack(a)));
-        let mut seen = BTreeSet::new();
-        all.retain(|it| seen.insert(it.bus));
-        (all, sum)
+        (worst_by_bus(all), sum)
     }
 
     pub(super) fn judge(&self, mut outcome: Outcome) -> Judged {
@@ -110,6 +106,18 @@ impl Voltages<'_> {
             self.shortages(&outcome.periods, &needs);
         Judged { outcome, needs }
     }
+}
+
+/// Each bus's worst, from the worst.
+pub fn worst_by_bus(mut all: Vec<VoltageShortage>) -> Vec<VoltageShortage> {
+    all.sort_by(|a, b| lack(b).total_cmp(&lack(a)));
+    let mut seen = BTreeSet::new();
+    all.retain(|it| seen.insert(it.bus));
+    all
+}
+
+fn lack(it: &VoltageShortage) -> f64 {
+    (it.voltage_pu - it.limit_pu).abs()
 }
 
 /// For what the plans' dispatch needs.

@@ -126,6 +126,15 @@ impl<'a, 'o> Bold<'a, 'o> {
         }
     }
 
+    /// The whole way, unless it is cancelled. A solve gives its cores up only where it asks about haste.
+    pub fn solve(mut self, haste: Hurry) -> Solved<'a> {
+        self.approach(0.0, haste);
+        match haste() {
+            Haste::Cancelled => self.so_far(),
+            _ => self.finish(),
+        }
+    }
+
     /// Takes checked steps only if it doesn't balance without them.
     pub fn roughly(mut self, haste: Hurry) -> Dispatch {
         self.approach(0.0, haste);

@@ -184,9 +184,7 @@ pub fn keep_better<'a>(best: &mut Solved<'a>, found: Solved<'a>) {
 impl Model<'_> {
     /// Solves from a flat start. The iterate is from when the barrier fell to `warmth` MW.
     pub fn dispatch(&self, outlook: &Conditions, exchanges: &[Complex], warmth: f64) -> Solved<'_> {
-        let mut bold = Bold::new(self, outlook, exchanges.to_vec(), warmth);
-        bold.approach(0.0, &|| Haste::None);
-        bold.finish()
+        Bold::new(self, outlook, exchanges.to_vec(), warmth).solve(&|| Haste::None)
     }
 
     /// Tries checked steps from a flat start, with a barrier of so many MW at the dearest price.

@@ -66,7 +66,7 @@ pub fn dispatch_securely<'a>(day: &'a Day, warmth: f64, haste: Hurry) -> Vec<Sol
     let (crew, model) = (day.crew, &day.model);
     if !day.is_guarded() {
         return crew.map(day.planned_periods(), |(outlook, exchanges)| {
-            model.dispatch(outlook, &exchanges, warmth)
+            Bold::new(model, outlook, exchanges, warmth).solve(haste)
         });
     }
     crew.map(scout_plans(day, warmth, haste), |mut bold| {

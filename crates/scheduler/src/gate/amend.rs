@@ -16,12 +16,13 @@ use crate::congestion::congested;
 use crate::plan::{Plan, SHORTAGES_LISTED, flexible, place};
 use crate::{Earlier, Inputs, listings};
 
-/// `schedule` was made of `plan`, which was solved for `then`.
+/// `schedule` was made of `plan`, which was solved for `then`. Later periods get their flows only while it `has_time`.
 pub fn amended(
     inputs: &Inputs,
     (schedule, plan): (&Schedule, &Plan),
     then: &Frozen,
     now: &Frozen,
+    has_time: &dyn Fn() -> bool,
 ) -> anyhow::Result<Schedule> {
     let (grid, found) = (schedule.grid().zip(schedule.findings())).expect("it was made here");
     let mut listed = listings::decode(grid)?;
@@ -54,7 +55,15 @@ pub fn amended(
     }
     let (mut found, mut header) = (found.clone(), schedule.header().clone());
     if has_moved {
-        let (case, edited) = (inputs.grid.case(), edited(inputs, plan, &parts, now)?);
+        let case = inputs.grid.case();
+        let edited = edited(inputs, plan, &parts, now, has_time)?;
+        if edited.studied < edited.periods.len() {
+            tracing::warn!(
+                cycle = now.cycle.number,
+                "time is short, so after its first {} periods the edited schedule keeps the solve's flows",
+                edited.studied
+            );
+        }
         violations.retain(|it| !is_of_flows(it));
         violations.extend(each_violation(&edited.periods).filter(is_of_flows));
         listed.lists = listings::with_flows(listed.lists, case, &edited.periods);
@@ -90,7 +99,13 @@ pub fn amended(
     Ok(Schedule::with_grid(header, parts, grid, findings))
 }
 
-fn edited(inputs: &Inputs, plan: &Plan, parts: &[Part], now: &Frozen) -> anyhow::Result<Edited> {
+fn edited(
+    inputs: &Inputs,
+    plan: &Plan,
+    parts: &[Part],
+    now: &Frozen,
+    has_time: &dyn Fn() -> bool,
+) -> anyhow::Result<Edited> {
     let (start, periods) = (now.cycle.start, now.cycle.periods as usize);
     let (mut more, mut areas) = (vec![Vec::new(); periods], Vec::new());
     for (solved, set) in plan.parts.iter().zip(&plan.sets) {
@@ -124,7 +139,7 @@ fn edited(inputs: &Inputs, plan: &Plan, parts: &[Part], now: &Frozen) -> anyhow:
         areas: &areas,
         most_threads: rayon::current_num_threads(),
     };
-    Ok(Edited::new(problem, &plan.outcome.periods, &more))
+    Ok(Edited::new(problem, &plan.outcome, &more, has_time))
 }
 
 /// Whether the edit's own power flow decides it.

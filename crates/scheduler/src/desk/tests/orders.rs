@@ -71,7 +71,10 @@ fn an_area_on_fallback_keeps_that_under_the_alarm_even_in_an_amended_schedule() 
     let (solved, plan, then) = (gate.solve().0, gate.plan(), gate.frozen.clone());
     gate.frozen.areas.get_mut("a").unwrap().basis = Basis::Fallback(FallbackReason::Withdrawn);
     let amended =
-        crate::gate::amend::amended(&gate.inputs, (&solved, &plan), &then, &gate.frozen).unwrap();
+        crate::gate::amend::amended(&gate.inputs, (&solved, &plan), &then, &gate.frozen, &|| {
+            true
+        })
+        .unwrap();
     for schedule in [gate.solve().0, amended] {
         let it = Report::of(&schedule).unwrap().areas[0].periods[0];
         assert_eq!(
@@ -226,4 +229,26 @@ fn stored_energy_that_an_order_drains_is_paid_for() {
 fn an_order_that_raises_a_price_makes_stored_energy_no_dearer() {
     let added = 0.5 * 50.0 + 0.25 * (20.0 + 90.0) - 0.5 * 20.0;
     assert_near(cost_of_order("12,"), &[added; 3], 0.2);
+}
+
+#[test]
+fn an_amendment_with_no_time_left_finds_only_the_first_periods_flows() {
+    let mut gate = gate("", &[area("a", 6)]);
+    gate.frozen.areas.get_mut("a").unwrap().fallback = [30.0, 0.0];
+    let (solved, plan, then) = (gate.solve().0, gate.plan(), gate.frozen.clone());
+    gate.frozen.areas.get_mut("a").unwrap().basis = Basis::Fallback(FallbackReason::Withdrawn);
+    let loadings = |schedule: &Schedule| {
+        let listed = crate::listings::decode(schedule.grid().unwrap()).unwrap();
+        let states = listed.states(gate.inputs.grid.case()).unwrap();
+        Vec::from_iter(states.iter().map(|it| it.loading_mva(0)))
+    };
+    let [whole, hurried] = [true, false].map(|has_time| {
+        let (inputs, made) = (&gate.inputs, (&solved, &plan));
+        loadings(
+            &crate::gate::amend::amended(inputs, made, &then, &gate.frozen, &|| has_time).unwrap(),
+        )
+    });
+    let before = loadings(&solved);
+    assert!(whole.iter().zip(&before).all(|(now, was)| *now > was + 1.0));
+    assert_eq!((hurried[0], &hurried[1..]), (whole[0], &before[1..]));
 }
