@@ -45,3 +45,27 @@ The scheduler asks for four times its longest failed try, and at least 3 s, sinc
 | --- | --- |
 | Before | Skipped, three times of three |
 | With the lull | Published after 13 s, by the first edit, with 203 on fallback |
+
+## Slow cores
+
+On a busy machine the tester's case was skipped again, after one refusal. The first schedule came with a second or two left, and its edit took 1.9 s.
+We first blamed the audit of the solve, but a profile gave all audits about 2% of the scheduler's 10.5 s of work. The rough stopgap took about 1.7 s, an edit 0.4 s, and the solve of the plans 2.8 s.
+
+| cause | change |
+| --- | --- |
+| An edit made a power flow and an audit for every period, whatever the time | They get a third of what is left, less an upload. The first period always has them, and an alarm says where they stop |
+| With no contingencies, the solve of the plans never asked about haste. So it took cores from the stopgap that it should wait for, and from the edit after it was cancelled | It asks, as the guarded one did |
+| The last call left a tenth of the time, however slow the cores | It leaves half of what the rough stopgap took, if that is more |
+
+Two options weren't built. Sending the stopgap at two thirds whenever a summary has gone stale would throw away good solves for one withdrawal.
+Starting the stopgap sooner would slow every solve that only just hurries.
+
+These runs had the whole script on one core, beside busy loops, on a machine with a load of 120 to 220. So they are rough, and the changes weren't measured apart.
+
+| busy loops | 0.6.0 | before | after |
+| --- | --- | --- | --- |
+| 2 | Not run | Skipped, after one refusal | Published after 14 s, twice of twice |
+| 4 | Published after 11 s | Skipped, with no schedule made | The same, twice of twice |
+| 7 | Published after 15 s | Published after 13 s | Published after 11 s |
+
+**Left.** Cores that can't make even the rough stopgap in five eighths of the time still skip the cycle, with or without late changes. Why 0.6.0 did better beside four loops wasn't found.

@@ -58,11 +58,10 @@ pub fn amended(
         let case = inputs.grid.case();
         let edited = edited(inputs, plan, &parts, now, has_time)?;
         if edited.studied < edited.periods.len() {
-            tracing::warn!(
-                cycle = now.cycle.number,
-                "time is short, so after its first {} periods the edited schedule keeps the solve's flows",
-                edited.studied
-            );
+            let from = now.cycle.start + grid::PERIOD * edited.studied as i32;
+            found.unheeded.insert(0, format!(
+                "was edited with too little time: from {from} on, its flows and their alarms are those of the solve before"
+            ));
         }
         violations.retain(|it| !is_of_flows(it));
         violations.extend(each_violation(&edited.periods).filter(is_of_flows));

@@ -244,9 +244,11 @@ fn an_amendment_with_no_time_left_finds_only_the_first_periods_flows() {
     };
     let [whole, hurried] = [true, false].map(|has_time| {
         let (inputs, made) = (&gate.inputs, (&solved, &plan));
-        loadings(
-            &crate::gate::amend::amended(inputs, made, &then, &gate.frozen, &|| has_time).unwrap(),
-        )
+        let it =
+            crate::gate::amend::amended(inputs, made, &then, &gate.frozen, &|| has_time).unwrap();
+        let alarm = format!("too little time: from {} on", time(1));
+        assert_eq!(it.alarms().concat().contains(&alarm), !has_time);
+        loadings(&it)
     });
     let before = loadings(&solved);
     assert!(whole.iter().zip(&before).all(|(now, was)| *now > was + 1.0));
