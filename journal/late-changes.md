@@ -54,7 +54,7 @@ We first blamed the audit of the solve, but a profile gave all audits about 2% o
 | cause | change |
 | --- | --- |
 | An edit made a power flow and an audit for every period, whatever the time | They get a third of what is left, less an upload. The first period always has them, and an alarm says where they stop |
-| With no contingencies, the solve of the plans never asked about haste. So it took cores from the stopgap that it should wait for, and from the edit after it was cancelled | It asks, as the guarded one did |
+| With no contingencies, the solve of the plans never asked about haste. So it took cores from the stopgap that it should wait for, and from the edit after it was cancelled | On a large grid it asks, as the guarded one did. Asking on small grids too failed four tests, two of which want a schedule even from a cancelled solve |
 | The last call left a tenth of the time, however slow the cores | It leaves half of what the rough stopgap took, if that is more |
 
 Two options weren't built. Sending the stopgap at two thirds whenever a summary has gone stale would throw away good solves for one withdrawal.

@@ -65,6 +65,11 @@ pub fn set_watches(
 pub fn dispatch_securely<'a>(day: &'a Day, warmth: f64, haste: Hurry) -> Vec<Solved<'a>> {
     let (crew, model) = (day.crew, &day.model);
     if !day.is_guarded() {
+        // Only on a large grid does this last long enough to hold up a stopgap or an edit.
+        let haste: Hurry = match model.grid.is_large() {
+            true => haste,
+            false => &|| Haste::None,
+        };
         return crew.map(day.planned_periods(), |(outlook, exchanges)| {
             Bold::new(model, outlook, exchanges, warmth).solve(haste)
         });

@@ -239,8 +239,8 @@ fn an_amendment_with_no_time_left_finds_only_the_first_periods_flows() {
     gate.frozen.areas.get_mut("a").unwrap().basis = Basis::Fallback(FallbackReason::Withdrawn);
     let loadings = |schedule: &Schedule| {
         let listed = crate::listings::decode(schedule.grid().unwrap()).unwrap();
-        let states = listed.states(gate.inputs.grid.case()).unwrap();
-        Vec::from_iter(states.iter().map(|it| it.loading_mva(0)))
+        let [_, flows, ..] = listed.lists;
+        flows[0].series().remove(2)
     };
     let [whole, hurried] = [true, false].map(|has_time| {
         let (inputs, made) = (&gate.inputs, (&solved, &plan));
