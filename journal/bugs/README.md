@@ -17,7 +17,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [curves-alone-refuse-area](curves-alone-refuse-area.md) | 2 | open |
 | [cut-list-disputes-revision](cut-list-disputes-revision.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
-| [doubt-pays-held-energy-again](doubt-pays-held-energy-again.md) | 2 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 2 | open |
 | [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
 | [moved-section-is-paid](moved-section-is-paid.md) | 2 | open |
@@ -738,6 +737,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [dispatch-misses-exchange](dispatch-misses-exchange.md) | 2 | fixed |
 | [dispute-freezes-fallback](dispute-freezes-fallback.md) | 2 | fixed |
 | [distant-dispatch-missed](distant-dispatch-missed.md) | 2 | fixed |
+| [doubt-pays-held-energy-again](doubt-pays-held-energy-again.md) | 2 | fixed |
 | [draft-lacks-ties](draft-lacks-ties.md) | 2 | fixed |
 | [drill-fails-on-curves-and-weather](drill-fails-on-curves-and-weather.md) | 2 | fixed |
 | [droop-curve-refuses-area](droop-curve-refuses-area.md) | 2 | fixed |

@@ -105,8 +105,7 @@ impl Store {
         }
         if !may_idle || device.power.re != 0.0 {
             // A plan that was clipped by the real charge alone would give held energy again in every cycle.
-            let unasked = (energy - held).min(limits.most.max(energy));
-            let unasked = unasked.max(limits.least.min(energy));
+            let unasked = store.unasked_at_start();
             store.fit_plan(unasked, &ranges);
             store.unasked = unasked - store.drain(store.plan[0]);
             if unasked != energy {
@@ -117,8 +116,18 @@ impl Store {
     }
 
     /// What [`Self::held`] is after a first period in which the store gains nothing.
-    pub fn held_if_idle(&self) -> f64 {
-        self.energy - self.unasked
+    ///
+    /// A doubt of `less` and `more` has narrowed its limits, but passes. So what it hides from the plan still counts.
+    pub fn held_if_idle(&self, [less, more]: [f64; 2]) -> f64 {
+        let hidden = self.unasked_at_start() - (self.energy - self.held);
+        self.energy - self.unasked + hidden.min(less).max(-more)
+    }
+
+    /// What it would hold if nobody had asked anything of it, as far as its limits allow.
+    fn unasked_at_start(&self) -> f64 {
+        let (energy, limits) = (self.energy, self.limits);
+        let unasked = (energy - self.held).min(limits.most.max(energy));
+        unasked.max(limits.least.min(energy))
     }
 
     /// The energy that giving `p` for one period takes out of the store.

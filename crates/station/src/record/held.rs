@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use grid::{Day, Store};
+use grid::{Conditions, Day, Store};
 use jiff::Timestamp;
 
 use super::Entry;
@@ -29,14 +29,20 @@ impl Held {
     }
 
     /// What to note if the stores `gain` so many MWh in the day's first period, unless that is no news.
-    pub fn after(&self, day: &Day, gain: impl Fn(&str) -> f64) -> Option<Entry> {
-        let before = self.at(day.start);
+    pub fn after(
+        &self,
+        day: &Day,
+        conditions: &Conditions,
+        gain: impl Fn(&str) -> f64,
+    ) -> Option<Entry> {
+        let (before, base) = (self.at(day.start), day.network.base_mva);
         // A battery that is off keeps what it has.
         let mut all = before.clone();
         let has_plan = |it: &&Store| day.devices[it.device].may_hold_back();
         for store in day.stores.iter().filter(has_plan) {
             let id = &day.devices[store.device].id;
-            let held = store.held_if_idle() * day.network.base_mva + gain(id);
+            let spread = conditions.spreads.get(id).unwrap_or(&[0.0; 2]);
+            let held = store.held_if_idle(spread.map(|it| it / base)) * base + gain(id);
             let last = before.get(id).copied().unwrap_or_default();
             if (held - last).abs() > LEAST_MWH {
                 all.insert(id.clone(), held);

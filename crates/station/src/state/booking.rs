@@ -313,8 +313,9 @@ impl State {
         let execution = executions.find(|it| it.orders.start == start)?;
         let (decision, record) = (execution.decision.as_ref()?, &self.record);
         (decision.first.is_some() || record.told.contains_key(&start)).then_some(())?;
-        let day = &decision.case.as_ref().or(execution.case.as_ref())?.day;
-        let entry = (record.held).after(day, |id| record.account.gain_in(start, id))?;
+        let case = decision.case.as_ref().or(execution.case.as_ref())?;
+        let gain = |id: &str| record.account.gain_in(start, id);
+        let entry = record.held.after(&case.day, &case.conditions, gain)?;
         self.note(entry);
         Some(())
     }
