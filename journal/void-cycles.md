@@ -12,6 +12,18 @@ Statements heed only a confirmed one, since clocks that went back may be the wro
 | When the clocks were put right | At the confirmation, or at the first stamp that fell | The stamp, so that a late answer voids the same periods. The ledger keeps no stamps, so the replica reads the timeline, and the command carries the time |
 | Which uploads to keep | Look up every cycle with that start, or keep all | All. It is a few cycles' refused uploads, and the other cycle may still be open |
 
+## Where a leap began
+
+A confirmed void at first had no lower end, and [took periods from before the leap](bugs/confirmed-leap-voids-earlier-periods.md). `ledger/src/leap.rs` now looks for the beginning.
+
+| option | verdict |
+| --- | --- |
+| Cycles that ended with a stamp after the clocks were put right | It misses the running period of a lasting leap, and takes too many if the clocks were set back too far |
+| Cycles since a scheduler's last skip | A short leap causes no skip |
+| Cycles since the last hole in the stamps that is as long as the fall, or longer than a working exchange is ever silent | Chosen. Every leap leaves one, and its size also bounds how far the clocks can rightly fall |
+
+An outage leaves a hole too. We take the last, since a void can't be undone. Starts rise with the cycles, so the lower end needs no field of its own: the void's time is raised to the first leapt cycle's start.
+
 ## A lasting leap needs a person
 
 Take two exchanges whose machines and meters all get their time from one server. In the first, it is an hour ahead from 10:00, and is put right two hours later. In the second, everything is off for an hour from 10:00, and the server is wrongly set back by an hour two hours after that.

@@ -121,7 +121,7 @@ pub enum Command {
     /// With the gate's delay, as its sender saw it.
     Close(Close, u32),
     Refreeze(crate::Refreeze),
-    /// With [`crate::when_clocks_went_back`], for its cycle and the one before.
+    /// With [`crate::Leap::void_from`], if the timeline shows a leap.
     ConfirmLeap(crate::ConfirmLeap, Option<Timestamp>),
     /// With the ledger's revision before it was first sent.
     AddTie(AddTie, u64),

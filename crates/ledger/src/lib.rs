@@ -15,6 +15,7 @@ mod frozen;
 mod gate;
 mod horizon;
 mod inputs;
+mod leap;
 mod lineage;
 mod lull;
 mod old_inputs;
@@ -56,6 +57,7 @@ pub use horizon::{Audit, Extent, Horizon, Mark, Move};
 pub use inputs::{
     BY_ADMIN, Deliver, Delivered, InputFile, Inputs, LateFile, MAX_INPUT_FILES, MAX_LATE,
 };
+pub use leap::Leap;
 pub use lineage::{Certify, Descendant};
 pub use lull::{LONGEST_LULL, Refreeze};
 pub use old_inputs::{DeliverV7, InputsV7};
@@ -63,7 +65,7 @@ pub use outcome::{Outcome, Refusal, Reply, Rule};
 pub use presence::{Attendance, Claim, NoteInputs, Presence, Pulse};
 pub use published::Published;
 pub use record::{Event, EventKind, Record, Shelf};
-pub use redate::{ConfirmLeap, Opening, Redate, when_clocks_went_back};
+pub use redate::{ConfirmLeap, Opening, Redate};
 pub use renewal::Renewed;
 pub use revision::{BadRevision, Revision};
 pub use revocation::{
@@ -133,7 +135,7 @@ pub struct Ledger {
     /// By unconfirmed tie, the last switch that a neighbour has repeated.
     repeated_switches: BTreeMap<String, repeats::Repeated>,
     lulls: lull::Lulls,
-    /// By confirmed leap, the first stamp after the clocks had gone back.
+    /// By confirmed leap, its [`Void::from`].
     clocks_put_right: BTreeMap<u64, jiff::Timestamp>,
     /// When each tie of a live exchange was added.
     ties_added: BTreeMap<String, jiff::Timestamp>,

@@ -18,18 +18,6 @@ use crate::{Close, EventKind, Ledger, Outcome, Refusal, Reply, Rule, Skip};
 const GAPS_KEPT: usize = 16;
 /// How long after the time that is asked for a gap may begin. The leap has used up a period or two.
 const GAP_WITHIN: SignedDuration = SignedDuration::from_hours(1);
-/// Entries are stamped before they are ordered, so their stamps may fall by less than this with no leap.
-const OUT_OF_ORDER: SignedDuration = SignedDuration::from_mins(2);
-
-/// The earliest of these stamps, which are in log order, that came after the clocks had gone back.
-pub fn when_clocks_went_back(stamps: impl IntoIterator<Item = Timestamp>) -> Option<Timestamp> {
-    let mut latest = Timestamp::MIN;
-    let has_fallen = |at: &Timestamp| {
-        latest = latest.max(*at);
-        latest.duration_since(*at) > OUT_OF_ORDER
-    };
-    stamps.into_iter().filter(has_fallen).min()
-}
 
 /// Ends an open cycle with no schedule, and opens the next for another time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,7 +99,7 @@ impl Ledger {
         &self.confirmed_leaps
     }
 
-    /// The leap's cycles are then void, from when the clocks were put right.
+    /// The leap's cycles are then void, from the time that [`crate::Leap::void_from`] gave.
     pub(crate) fn confirm_leap(
         &mut self,
         order: ConfirmLeap,

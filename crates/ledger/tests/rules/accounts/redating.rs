@@ -119,13 +119,50 @@ fn going_back_voids_only_earlier_cycles_of_the_periods_that_come_again() {
 fn a_leap_can_be_confirmed_after_the_clocks_have_caught_up() {
     let mut story = Story::new();
     (0..6).for_each(|_| story.cycle(None, [1.0, 0.0], None));
-    let minute = |it| START + jiff::SignedDuration::from_mins(it);
-    assert_eq!(when_clocks_went_back([50, 51, 50, 52].map(minute)), None);
-    let put_right = when_clocks_went_back([50, 52, 21, 20, 40, 55].map(minute));
+    assert_eq!(leap(&[], &[(5, 50), (5, 51), (5, 50), (5, 52)]), None);
+    let earlier = [(0, -50), (1, -7), (2, 8), (3, 23), (4, 38)];
+    let recent = [50, 52, 21, 20, 40, 55].map(|it| (5, it));
+    let put_right = leap(&earlier, &recent).map(|it| it.void_from(|_| Some(START)));
     assert_eq!(put_right, Some(minute(20)));
     let (cycle, note) = (5, String::new());
     story.apply(Command::ConfirmLeap(ConfirmLeap { cycle, note }, put_right));
     let void = story.ledger.voids().find(|it| it.is_confirmed).unwrap();
     let voided = (1..=6).filter(|&it| void.covers(it, START + PERIOD * (it as i32 - 1)));
     assert!(voided.eq(2..=4));
+}
+
+fn minute(it: i64) -> jiff::Timestamp {
+    START + SignedDuration::from_mins(it)
+}
+
+/// Each stamp is a cycle and a minute.
+fn leap(earlier: &[(u64, i64)], recent: &[(u64, i64)]) -> Option<Leap> {
+    let [earlier, recent] =
+        [earlier, recent].map(|it| Vec::from_iter(it.iter().map(|it| (it.0, minute(it.1)))));
+    Leap::find(&earlier, &recent)
+}
+
+/// Cycle 3 has the period from minute 30, and the clocks leap a minute into it.
+#[test]
+fn a_leap_voids_no_cycle_from_before_it() {
+    let start_of = |cycle| Some(START + PERIOD * (cycle as i32 - 1));
+    for size in [10, 20, 60, 1440] {
+        for too_far in [0, 5, 60, 30_000_000] {
+            let earlier = [(1, -7), (2, 8), (3, 23)];
+            let recent = [(4, 31 + size), (5, 32 - too_far), (5, 33)];
+            let from = leap(&earlier, &recent).unwrap().void_from(start_of);
+            assert_eq!(from, minute(45), "{size} {too_far}");
+        }
+    }
+}
+
+#[test]
+fn a_stamp_that_fell_by_more_than_the_leap_is_not_when_it_ended() {
+    let earlier = Vec::from_iter(
+        [(1, -7)]
+            .into_iter()
+            .chain((2..14).map(|it| (it, 31 + 15 * it as i64))),
+    );
+    let found = leap(&earlier, &[(14, 230), (14, 110), (14, 171), (14, 190)]).unwrap();
+    assert_eq!((found.first_cycle, found.put_right), (Some(2), minute(171)));
 }
