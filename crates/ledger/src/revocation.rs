@@ -84,18 +84,24 @@ impl Ledger {
     }
 
     pub(crate) fn sweep(&mut self, sweep: Sweep, step: &mut Step) -> Outcome {
-        let is_retired = |id: &&str| {
-            self.area(id)
-                .is_ok_and(|it| it.standing == Standing::Retired)
+        let order = &sweep.order;
+        // Its reach spares only what was signed in the knowledge of an order of its date or later.
+        let mut known = self
+            .revoked_identities
+            .get(&order.identity)
+            .into_iter()
+            .flatten();
+        let is_newest = known.all(|it| it.issued_before < order.issued_before);
+        let until = (sweep.unaware_before.filter(|_| is_newest)).max(Some(order.issued_before));
+        let ends_all = |id: &&str| {
+            self.area(id).is_ok_and(|it| {
+                // It was retired by then, even if the clocks have gone back since.
+                let retired = it.changed_at.min(step.at);
+                it.standing == Standing::Retired && order.keep.is_none() && until >= Some(retired)
+            })
         };
-        let area = sweep
-            .order
-            .identity
-            .strip_prefix("area:")
-            .filter(is_retired);
-        let keyless = area
-            .filter(|_| sweep.order.keep.is_none())
-            .map(str::to_owned);
+        let area = sweep.order.identity.strip_prefix("area:");
+        let keyless = area.filter(ends_all).map(str::to_owned);
         let reply = self.sweep_v8(sweep, step)?;
         self.keyless
             .extend(keyless.filter(|_| reply == Reply::Done));
