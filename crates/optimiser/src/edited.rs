@@ -10,12 +10,16 @@ use crate::{Bus, GridState, Outcome, Outlook, Problem, Rules, WhatIf};
 
 /// The time is looked at after so many periods for each thread.
 const PERIODS_A_LOOK: usize = 4;
+/// How many times the search for the largest share with a power flow halves its range.
+const HALVINGS: usize = 6;
 
 pub struct Edited {
     /// Their breaches are the overloads, and the voltages that are out of range.
     pub periods: Vec<GridState>,
     /// How many of them there was time for. The rest are as they were solved.
     pub studied: usize,
+    /// The periods for which no power flow was found. Each has the last one on the way to its setpoints.
+    pub collapsed: Vec<usize>,
     /// In the intact grid, each from the worst.
     pub shortages: Vec<Shortage>,
     pub voltage_shortages: Vec<VoltageShortage>,
@@ -23,7 +27,6 @@ pub struct Edited {
 
 impl Edited {
     /// Takes the areas as they now are, and for each period the solved dispatch and what is drawn besides.
-    /// A period for which no power flow is found stays as it was solved.
     /// The first is always studied, since it is acted on, and the others in order while it `has_time`.
     pub fn new(
         problem: Problem,
@@ -46,9 +49,14 @@ impl Edited {
                 state,
             };
             let found = what_if.with_more(&more[period]);
-            found.map_or_else(|| state.clone(), |it| with_breaches(problem, outlook, it))
+            let is_collapsed = found.is_none();
+            let found = found.or_else(|| nearest(what_if, &more[period]));
+            let state =
+                found.map_or_else(|| state.clone(), |it| with_breaches(problem, outlook, it));
+            (state, is_collapsed)
         };
         let (mut periods, mut shortages, mut needs) = (Vec::new(), Vec::new(), Vec::new());
+        let mut collapsed = Vec::new();
         Crew::with(threads, |crew| {
             while periods.len() < outlooks.len() {
                 let count = match (periods.len(), has_time()) {
@@ -57,7 +65,10 @@ impl Edited {
                     (_, false) => break,
                 };
                 let some = periods.len()..outlooks.len().min(periods.len() + count);
-                periods.extend(crew.map(some.clone(), flow));
+                for (state, is_collapsed) in crew.map(some.clone(), flow) {
+                    collapsed.extend(is_collapsed.then_some(periods.len()));
+                    periods.push(state);
+                }
                 let audit = Audit {
                     grid,
                     rules,
@@ -83,10 +94,24 @@ impl Edited {
         Self {
             periods,
             studied,
+            collapsed,
             shortages: worst_by_branch(shortages),
             voltage_shortages: worst_by_bus(voltage_shortages),
         }
     }
+}
+
+/// The grid with the largest share of what is drawn besides for which a power flow is found.
+fn nearest(what_if: WhatIf, more: &[(Bus, Complex)]) -> Option<GridState> {
+    let (mut share, mut step, mut last) = (0.0, 1.0, None);
+    for _ in 0..HALVINGS {
+        step /= 2.0;
+        let part = Vec::from_iter(more.iter().map(|it| (it.0, it.1 * (share + step))));
+        if let Some(found) = what_if.with_more(&part) {
+            (share, last) = (share + step, Some(found));
+        }
+    }
+    last
 }
 
 fn with_breaches(problem: Problem, outlook: &Outlook, mut state: GridState) -> GridState {

@@ -34,7 +34,7 @@ pub struct Findings {
     /// The same for buses' voltages.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub voltage_shortages: Vec<VoltageShortage>,
-    /// Alarms for limits that the case states, and that no solve keeps.
+    /// Alarms for limits that the case states, and that no solve keeps, and for an edit that has no power flow.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheeded: Vec<String>,
     /// One for each area whose setpoints are outside its orders, from the worst.

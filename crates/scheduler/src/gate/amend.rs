@@ -8,10 +8,11 @@ use grid::Complex;
 use ledger::{Frozen, FrozenArea};
 use optimiser::{Edited, Offer, Problem, each_violation};
 use summary::{
-    Basis, Element, Ending, FallbackReason, Findings, Kind, Part, Schedule, Security, Trouble,
-    Verdict, Violation,
+    Basis, Element, Ending, FallbackReason, Findings, Kind, PERIOD, Part, Schedule, Security,
+    Trouble, Verdict, Violation,
 };
 
+use crate::alarms::some_of;
 use crate::congestion::congested;
 use crate::plan::{Plan, SHORTAGES_LISTED, flexible, place};
 use crate::{Earlier, Inputs, listings};
@@ -67,6 +68,7 @@ pub fn amended(
         violations.extend(each_violation(&edited.periods).filter(is_of_flows));
         listed.lists = listings::with_flows(listed.lists, case, &edited.periods);
         header.congested = congested(case, &edited.periods);
+        (found.unheeded).splice(..0, collapse_alarm(now.cycle.start, &edited.collapsed));
         (found.shortages, found.voltage_shortages) = (edited.shortages, edited.voltage_shortages);
         found.shortages.truncate(SHORTAGES_LISTED);
         found.voltage_shortages.truncate(SHORTAGES_LISTED);
@@ -139,6 +141,15 @@ fn edited(
         most_threads: rayon::current_num_threads(),
     };
     Ok(Edited::new(problem, &plan.outcome, &more, has_time))
+}
+
+fn collapse_alarm(start: jiff::Timestamp, periods: &[usize]) -> Option<String> {
+    let times = periods.iter().map(|it| start + PERIOD * *it as i32);
+    let times = some_of(times.map(|it| it.to_string()))?;
+    Some(format!(
+        "may collapse the voltage: no power flow was found for its edited setpoints at {times}. \
+         The listed flows and violations are of the nearest state that has one, and understate it"
+    ))
 }
 
 /// Whether the edit's own power flow decides it.
