@@ -23,6 +23,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [narrow-room-refused](narrow-room-refused.md) | 2 | open |
 | [narrow-supplies-slow-solve](narrow-supplies-slow-solve.md) | 2 | open |
 | [order-shown-as-saving](order-shown-as-saving.md) | 2 | open |
+| [outage-waits-for-withdrawn-case](outage-waits-for-withdrawn-case.md) | 2 | open |
 | [override-lowers-incarnation](override-lowers-incarnation.md) | 2 | open |
 | [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 2 | open |
 | [reading-discards-coarse-summary](reading-discards-coarse-summary.md) | 2 | open |
@@ -40,6 +41,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | open |
 | [zigzag-curve-refuses-area](zigzag-curve-refuses-area.md) | 2 | open |
 | [backup-of-ca-locks-out](backup-of-ca-locks-out.md) | 3 | open |
+| [both-open-keeps-dispute](both-open-keeps-dispute.md) | 3 | open |
 | [check-takes-an-hour](check-takes-an-hour.md) | 3 | open |
 | [congested-day-solved-five-times](congested-day-solved-five-times.md) | 3 | open |
 | [console-words-mislead](console-words-mislead.md) | 3 | open |
@@ -130,6 +132,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [clock-step-revives-standbys-list](clock-step-revives-standbys-list.md) | 1 | fixed |
 | [clone-shares-incarnation](clone-shares-incarnation.md) | 1 | fixed |
 | [cloned-twin-is-forgotten](cloned-twin-is-forgotten.md) | 1 | fixed |
+| [confirmed-leap-voids-earlier-periods](confirmed-leap-voids-earlier-periods.md) | 1 | fixed |
 | [converted-capability-curve-lost](converted-capability-curve-lost.md) | 1 | fixed |
 | [converted-dc-link-makes-power](converted-dc-link-makes-power.md) | 1 | fixed |
 | [converted-link-follows-load](converted-link-follows-load.md) | 1 | fixed |
@@ -231,6 +234,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [handover-forgets-rows](handover-forgets-rows.md) | 1 | fixed |
 | [healed-cut-delivers-disbelieved-state](healed-cut-delivers-disbelieved-state.md) | 1 | fixed |
 | [held-energy-is-paid-every-cycle](held-energy-is-paid-every-cycle.md) | 1 | fixed |
+| [held-exchange-locks-area-out](held-exchange-locks-area-out.md) | 1 | fixed |
 | [held-up-read-admits-late-order](held-up-read-admits-late-order.md) | 1 | fixed |
 | [history-reads-stop-registry](history-reads-stop-registry.md) | 1 | fixed |
 | [horizon-lets-backup-go-back](horizon-lets-backup-go-back.md) | 1 | fixed |
@@ -307,6 +311,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [mended-tie-point-leaves-section-with-neighbour](mended-tie-point-leaves-section-with-neighbour.md) | 1 | fixed |
 | [mended-units-block-their-case](mended-units-block-their-case.md) | 1 | fixed |
 | [mending-misses-outputs](mending-misses-outputs.md) | 1 | fixed |
+| [meter-alarm-drops-safest-outputs](meter-alarm-drops-safest-outputs.md) | 1 | fixed |
 | [mid-period-change-smeared](mid-period-change-smeared.md) | 1 | fixed |
 | [minute-late-mean-pays-next-period](minute-late-mean-pays-next-period.md) | 1 | fixed |
 | [misnamed-devices-certified](misnamed-devices-certified.md) | 1 | fixed |
@@ -501,6 +506,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [rollback-in-place-stays-active](rollback-in-place-stays-active.md) | 1 | fixed |
 | [rollback-overwrites-backup](rollback-overwrites-backup.md) | 1 | fixed |
 | [rollback-undoes-meter-correction](rollback-undoes-meter-correction.md) | 1 | fixed |
+| [rolled-back-list-lets-network-in](rolled-back-list-lets-network-in.md) | 1 | fixed |
 | [rolled-forecast-unverifiable](rolled-forecast-unverifiable.md) | 1 | fixed |
 | [room-counts-on-full-plant](room-counts-on-full-plant.md) | 1 | fixed |
 | [room-counts-on-later-wind](room-counts-on-later-wind.md) | 1 | fixed |
@@ -518,6 +524,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [scheduler-undoes-acknowledged-delivery](scheduler-undoes-acknowledged-delivery.md) | 1 | fixed |
 | [search-afar-balances-old-setpoints](search-afar-balances-old-setpoints.md) | 1 | fixed |
 | [second-gateway-taken-for-carrier](second-gateway-taken-for-carrier.md) | 1 | fixed |
+| [second-mended-list-blocks-its-network](second-mended-list-blocks-its-network.md) | 1 | fixed |
 | [second-restart-forgets-loss](second-restart-forgets-loss.md) | 1 | fixed |
 | [second-start-trusts-restored-inputs](second-start-trusts-restored-inputs.md) | 1 | fixed |
 | [seeded-store-is-never-read](seeded-store-is-never-read.md) | 1 | fixed |
@@ -545,6 +552,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [sound-replica-joins-old-trial](sound-replica-joins-old-trial.md) | 1 | fixed |
 | [span-in-one-cell-is-offset](span-in-one-cell-is-offset.md) | 1 | fixed |
 | [spare-column-brings-back-old-model](spare-column-brings-back-old-model.md) | 1 | fixed |
+| [spare-link-hides-trip](spare-link-hides-trip.md) | 1 | fixed |
 | [spare-words-pass](spare-words-pass.md) | 1 | fixed |
 | [spur-capacitor-taken-at-half](spur-capacitor-taken-at-half.md) | 1 | fixed |
 | [spur-outage-no-schedule](spur-outage-no-schedule.md) | 1 | fixed |
@@ -743,6 +751,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [droop-curve-refuses-area](droop-curve-refuses-area.md) | 2 | fixed |
 | [early-buyer-rewrites-sellers-periods](early-buyer-rewrites-sellers-periods.md) | 2 | fixed |
 | [edited-limits-pass-old-summary](edited-limits-pass-old-summary.md) | 2 | fixed |
+| [edited-schedule-hides-collapse](edited-schedule-hides-collapse.md) | 2 | fixed |
 | [edited-schedule-misreports-flows](edited-schedule-misreports-flows.md) | 2 | fixed |
 | [emergency-ratings-lifted-unnoticed](emergency-ratings-lifted-unnoticed.md) | 2 | fixed |
 | [emptied-list-cuts-off-feed](emptied-list-cuts-off-feed.md) | 2 | fixed |
@@ -886,6 +895,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [lost-payload-and-dead-replica](lost-payload-and-dead-replica.md) | 2 | fixed |
 | [lost-state-drops-running-silently](lost-state-drops-running-silently.md) | 2 | fixed |
 | [lost-tap-changer-keeps-supply](lost-tap-changer-keeps-supply.md) | 2 | fixed |
+| [lot-with-reading-is-never-taken](lot-with-reading-is-never-taken.md) | 2 | fixed |
 | [lower-ratings-called-renumbering](lower-ratings-called-renumbering.md) | 2 | fixed |
 | [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
 | [magnetising-overload](magnetising-overload.md) | 2 | fixed |
@@ -911,6 +921,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [narrow-uplink-never-saves](narrow-uplink-never-saves.md) | 2 | fixed |
 | [nearest-safe-is-far](nearest-safe-is-far.md) | 2 | fixed |
 | [negative-reactance-fails-check](negative-reactance-fails-check.md) | 2 | fixed |
+| [netted-bus-voids-results](netted-bus-voids-results.md) | 2 | fixed |
 | [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 2 | fixed |
 | [new-area-denied-on-its-way](new-area-denied-on-its-way.md) | 2 | fixed |
 | [new-device-has-no-point](new-device-has-no-point.md) | 2 | fixed |
@@ -930,6 +941,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [old-list-revives-ended-outage](old-list-revives-ended-outage.md) | 2 | fixed |
 | [old-reading-replaces-new](old-reading-replaces-new.md) | 2 | fixed |
 | [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
+| [old-sweep-spares-sellers-key](old-sweep-spares-sellers-key.md) | 2 | fixed |
 | [one-bad-gauge-stops-area](one-bad-gauge-stops-area.md) | 2 | fixed |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | fixed |
 | [one-fallback-leaves-hours-insecure](one-fallback-leaves-hours-insecure.md) | 2 | fixed |
@@ -1110,6 +1122,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [stopped-dear](stopped-dear.md) | 2 | fixed |
 | [storage-below-minimum](storage-below-minimum.md) | 2 | fixed |
 | [stray-file-costs-areas-lot](stray-file-costs-areas-lot.md) | 2 | fixed |
+| [stray-json-stops-area](stray-json-stops-area.md) | 2 | fixed |
 | [stuck-meter-never-refused](stuck-meter-never-refused.md) | 2 | fixed |
 | [stuck-outputs-still-served](stuck-outputs-still-served.md) | 2 | fixed |
 | [stuck-reader-blinds-area](stuck-reader-blinds-area.md) | 2 | fixed |
