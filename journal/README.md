@@ -169,6 +169,7 @@ The [docs](../README.md) describe the present.
 | | [figures-0.6.0](figures-0.6.0.md), [earlier-figures](earlier-figures.md) | The main job against 0.5.0, and the figures that have left the manual |
 | | [audit](audit.md) | An independent audit of the promises |
 | | [leads-area](leads-area.md), [leads-tools](leads-tools.md) | Suspicions that were tried, and what came of each |
+| | [leads-0.7.0](leads-0.7.0.md) | What the fixes since 0.6.0 left untried |
 | | [leads-untried](leads-untried.md) | Suspicions that nobody has settled |
 | | [folder-evidence](folder-evidence.md) | What happened to a folder while nobody watched it |
 | | [going-back](going-back.md) | Going back to periods that wrong clocks skipped |

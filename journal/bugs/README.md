@@ -36,6 +36,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [saturated-machine-stalls-areas](saturated-machine-stalls-areas.md) | 2 | open |
 | [schedule-beats-own-bound](schedule-beats-own-bound.md) | 2 | open |
 | [set-clock-ages-fresh-input](set-clock-ages-fresh-input.md) | 2 | open |
+| [starved-scheduler-skips-cycle](starved-scheduler-skips-cycle.md) | 2 | open |
 | [ties-in-disorder-falsify-fallback](ties-in-disorder-falsify-fallback.md) | 2 | open |
 | [tilted-charger-ends-summaries](tilted-charger-ends-summaries.md) | 2 | open |
 | [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | open |

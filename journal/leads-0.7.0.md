@@ -1,0 +1,39 @@
+# Leads after the first fixes of 0.7.0
+
+Model testers and developers left these. Unless it says otherwise, each comes from reading, and nobody has run it.
+
+## Fixes that no tester has tried
+
+All those whose accounts say "No release has it", and the pacing of edited schedules. Most scripts of the other fixes were not rerun with `--control`, and most new Rust tests were not seen to fail.
+
+## Tests that may check less than they seem to
+
+- A script whose meter reading is false may now get `unverifiable` at once, and hold without reaching its trigger. `switch-waits-for-verification` did. `late-reading-overfills-account` now states no errors for that reason, and nobody has seen it catch its bug since.
+- The upgrade tests give every area a huge `max_age`, so none runs with the default ages.
+- The scheduler's alarm for a list that went ahead of a refused case lost its unit test.
+- The tests of spare columns no longer check which advice a refusal gives.
+- `old-ack-confirms-other-bytes` was mended in the manual's recipe alone, so its script holds on 0.6.0 too.
+- `edited-schedule-misreports-flows` once gave no verdict under load, and the console's test of stragglers once failed there.
+
+## Leads
+
+| part | lead |
+| --- | --- |
+| Outputs | `Claim::excess_mva` ignores an offset beyond the tolerance, so a foreseen move and a fresh error together may pass `miss` |
+| | `book_held` may not undo its entry when outputs are withdrawn before their period. Held energy doesn't move with a battery across a tie |
+| | A gateway with a dead link holds the exchange, while the meter's check expects the outputs |
+| | A proof of 0.6.0 for a droop through 1 pu has been checked only by the pinned areas |
+| Points | A routine repeat of `outages.csv` may end a point's lapse for good. A second link's stale state may overwrite a later trip |
+| | After a silent cut, the gateway dates stale meter values as new for about 35 s |
+| Lists | `Rows::fill` ignores units. `ties.csv` ignores its lot's fate. With over 16 refused `ties.csv`, the oldest one's tie may be forgotten |
+| | An area has no alarm for a list that went ahead of a refused network |
+| | A `unit` of `kW_AC` is refused, but a `state` of `OS` passes as a region |
+| Copies | A leaving copy doesn't pass on its points. Removing a tie from a pair's configs in turns blocks the handover |
+| | Seen once: a retired area's last proof had not reached its store when `pool retire` ran 5 s later |
+| | No role has been run with each of its disks hung in turn |
+| Registry | A crowded client may take 10 s to leave a hung replica. Retries at a full disk use up an area's allowance |
+| | Areas may drop the running period's lawful schedule at `confirm-leap` |
+| | A new tie stays disputed though the neighbours' old reports agree with the administrator |
+| Schedules | With two schedulers, one's refusal for late inputs may refuse the other's older solve in the last third of the time |
+| | The audit's seeded test has no DC lines, islands, trips of several elements, or a `rateC` unlike `rateA` |
+| | `admin delay` is silently capped by the lead time |
