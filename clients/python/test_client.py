@@ -86,8 +86,7 @@ def test_an_area_beyond_its_limits_is_in_alarm_until_it_is_enrolled_again(admin)
 
     admin.call("Enrol", tight, calls.Done)
     next(view for view in admin.watch("a001") if is_refused())
-    uncertified = records.FALLBACK_REASON_UNCERTIFIED
-    next(view for view in admin.watch("a001") if view.status.basis.fallback == uncertified)
+    assert not admin.overview().areas[0].basis.HasField("summary")
     admin.call("Enrol", roomy, calls.Done)
     assert not is_refused()
     next(view for view in admin.watch("a001") if view.status.basis.HasField("summary"))

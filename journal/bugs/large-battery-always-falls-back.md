@@ -8,4 +8,4 @@ State: fixed. Rank 2.
 - **Fix:** It always cuts them, unless the sum of all its loads, devices and shunts, with their losses, is within the enrolment. A limit costs work even where it cuts nothing. At first any change in the limits called for a new summary, and an area that was enrolled with none then withdrew its first, when the registry filled them in.
 - **Cost:** An area whose peak takes that sum past its enrolment proves its day again once.
 - **Test:** `tests/bugs/outputs/large-battery-always-falls-back.py`, which fails on 0.6.0.
-- **A test that changed:** The Python client's test of alarms waited for the registry to refuse a summary, which no longer happens. It now waits for the refused fallback and the uncertified area.
+- **A test that changed:** The Python client's test of alarms waited for the registry to refuse a summary, which no longer happens. It now waits for the refused fallback, and checks that the area has no summary.
