@@ -13,7 +13,7 @@ All those whose accounts say "No release has it", and the pacing of edited sched
 - The scheduler's alarm for a list that went ahead of a refused case lost its unit test.
 - The tests of spare columns no longer check which advice a refusal gives.
 - `old-ack-confirms-other-bytes` was mended in the manual's recipe alone, so its script holds on 0.6.0 too.
-- `edited-schedule-misreports-flows` once gave no verdict under load, and the console's test of stragglers once failed there.
+- The console's test of stragglers once failed under load.
 
 ## Leads
 

@@ -6,8 +6,9 @@ are drawn, for which the line has no power flow. flows.csv then has the unedited
 With --control the line is shorter, so there is a power flow.
 """
 
-from harness import CONTROL, Stuck, calls, main, until
+from harness import CONTROL, Stuck, main
 from harness.extremes import FULL_LINE, NAME, Extremes, box, period
+from harness.overtaking import overtake
 
 CASE = FULL_LINE.replace("0.002 0.02", f"0.002 {0.4 if CONTROL else 0.5}").replace("0.95]", "0.9]")
 
@@ -18,18 +19,11 @@ def check():
     x.stop(NAME)
     x.point(NAME, x.delayed(NAME, 0.3))
     x.start(NAME)
-    for name in x.hands:
-        x.submit(name, period(box(2, 14, -1, 1)))
-    cycle, refusals = x.cycle().number, lambda: x.log(NAME).count("frozen again")
     hands = list(x.hands.values())
-    x.ask("Close", calls.CloseRequest(cycle=cycle))
-    for count, wave in enumerate([[it] for it in hands[:4]] + [hands[4:]]):
-        until(lambda: refusals() >= count, 30, 0.01)
-        for hand in wave:
-            hand.client.call("Withdraw", calls.WithdrawRequest(stamp=hand.stamp(), cause="news"))
-    ended = x.expect("the schedule", lambda: x.ended(cycle))
-    if ended.schedule.on_fallback < len(hands) or refusals() < 5 or not x.outputs(NAME, cycle):
-        raise Stuck("the schedule wasn't edited")
+    submit = lambda: [x.submit(it, period(box(2, 14, -1, 1))) for it in x.hands]
+    cycle, ended = overtake(x, NAME, [[it] for it in hands[:4]] + [hands[4:]], submit)
+    if not x.outputs(NAME, cycle):
+        raise Stuck("the scheduler wrote no files")
     drawn = 30 * 0.8 + sum(x.admin.setpoints(it, cycle).periods[0].p_mw for it in x.hands)
     shown = float(x.table("flows.csv")[0]["loading_mva"])
     kinds = {it["kind"] for it in x.table("violations.csv") if it["element"] != "area"}

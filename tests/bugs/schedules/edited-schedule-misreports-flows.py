@@ -5,27 +5,22 @@ With all on their fallbacks the line carries about 115 MVA. flows.csv has it und
 With --control they all withdraw during the first solve, so the second has the overload.
 """
 
-from harness import CONTROL, Stuck, calls, main, until
+from harness import CONTROL, Stuck, main
 from harness.extremes import FULL_LINE, Extremes
+from harness.overtaking import overtake
 
 
 def check():
     x = Extremes(case=FULL_LINE, deadline_s=120, threads=1)
-    for name in x.others:
-        x.submit(name)
-    cycle, refusals = x.cycle().number, lambda: x.log("scheduler").count("frozen again")
-    waves = [x.others] if CONTROL else [[it] for it in x.others[:4]] + [x.others[4:]]
-    x.ask("Close", calls.CloseRequest(cycle=cycle))
-    for count, wave in enumerate(waves):
-        if not until(lambda: refusals() >= count, 20, 0.002):
-            break
-        for hand in map(x.hands.get, wave):
-            hand.client.call(
-                "Withdraw", calls.WithdrawRequest(stamp=hand.stamp(), cause="its input changed")
-            )
-    ended = x.expect("the schedule", lambda: x.ended(cycle))
-    if ended.schedule.on_fallback < len(x.hands) or not x.outputs("scheduler", cycle):
-        raise Stuck("a schedule came before the last withdrawal")
+    # A far scheduler leaves time for a withdrawal between any two of its tries.
+    x.stop("scheduler")
+    x.point("scheduler", x.delayed("scheduler", 0.3))
+    x.start("scheduler")
+    hands = [x.hands[it] for it in x.others]
+    waves = [hands] if CONTROL else [[it] for it in hands[:4]] + [hands[4:]]
+    cycle, _ = overtake(x, "scheduler", waves, lambda: [x.submit(it) for it in x.others])
+    if not x.outputs("scheduler", cycle):
+        raise Stuck("the scheduler wrote no files")
     drawn = 30 * 0.8 + sum(x.admin.setpoints(it, cycle).periods[0].p_mw for it in x.hands)
     shown = float(x.table("flows.csv")[0]["loading_mva"])
     named = [it for it in x.table("violations.csv") if it["kind"] == "overload"]
