@@ -13,6 +13,8 @@ All those whose accounts say "No release has it", and the pacing of edited sched
 - The scheduler's alarm for a list that went ahead of a refused case lost its unit test.
 - The tests of spare columns no longer check which advice a refusal gives.
 - `old-ack-confirms-other-bytes` was mended in the manual's recipe alone, so its script holds on 0.6.0 too.
+- `the_lines_that_some_guides_stand_for_never_change` no longer pins days with unsplit droops, which 0.6.0's evidence has. It needs a second assertion, with the old digest.
+- The Python client's test of alarms now has a refused fallback, and not a refused summary.
 - The console's test of stragglers once failed under load.
 
 ## Leads
