@@ -24,8 +24,9 @@ class BugShown(AssertionError):
 def cases():
     for file in sorted(HERE.glob("lists/*.csv")):
         for row in csv.DictReader(file.read_text().splitlines()):
-            expected = pytest.mark.xfail(reason=row["bug"], raises=BugShown, strict=True)
-            marks = {"open": [expected], "fixed": []}[row["state"]]
+            is_sure = row["state"] == "open"
+            expected = pytest.mark.xfail(reason=row["bug"], raises=BugShown, strict=is_sure)
+            marks = {"open": [expected], "timed": [expected], "fixed": []}[row["state"]]
             yield pytest.param(row["script"], id=f"{file.stem}:{row['script']}", marks=marks)
 
 

@@ -89,11 +89,15 @@ def check():
     late = []
 
     def compare(step):
-        sent = len(direct.events())
+        sent = direct.events()
         time.sleep(4)
-        line = f"{step}: the proxy has passed on {len(proxied.events())} of {sent} events."
+        line = f"{step}: the proxy has passed on {len(proxied.events())} of {len(sent)} events."
         say(line, "The outputs are", direct.outputs(), "and its reader has", proxied.outputs())
-        if len(proxied.events()) < sent:
+        # Each stream skips states that are replaced at once, so only the last of each kind is due.
+        due, has = dict(sent), dict(proxied.events())
+        is_old = lambda kind: kind not in has or [kind, has[kind]] in sent
+        newest = dict(direct.events())
+        if any(has.get(it) not in (due[it], newest[it]) and is_old(it) for it in due):
             late.append(step)
 
     x.pass_gate(0)

@@ -6,6 +6,7 @@ With --control it is copied by `cp -a`, which keeps the files' dates.
 """
 
 import shutil
+import signal
 import subprocess
 import time
 
@@ -21,7 +22,9 @@ def check():
     time.sleep(3)
     folder, line = TOP / "area/input", lambda: site.statement()[0]
     site.send_rows([(site.at(1), 1.9, 0), (site.at(1, 2), right, 0)])
+    site.send("area", signal.SIGSTOP)  # Or it may retire a document under the copy.
     subprocess.run(["cp", "-a", folder, TOP / "backup"], check=True)
+    site.send("area", signal.SIGCONT)
     time.sleep(3)
     site.send_rows([(site.at(1), right, 0), (site.at(1, 2) + 3, right, 0)])
     due = site.expect("a payment", lambda: float(line()["payment"] or 0))
