@@ -26,3 +26,16 @@ Three of those five showed real races. One was [the script's own race](pool.md#a
 `linked-switch-is-lost --deaf` failed once, in a run beside a soak, drills and a release build. The registry lacked two switches after the script's 10 s, and that run kept no logs.
 A copy of the script that waits on to tell late from lost held in 96 runs on loaded cores, with no wait over 2.3 s. With about 20 busy processes a core it failed in 1 of the 19 runs that got started, and the switches came 0.8 s later.
 So load probably explains it, but we can't show that for the run that failed. The script is unchanged.
+
+## The scripts run alone
+
+Four of five full runs on 0.7.0's first fixes failed, each on other tests. With over 900 scripts, a fault that shows once in 200 runs of one script is common.
+
+| failure | cause | change |
+| --- | --- | --- |
+| A console's test couldn't listen | It let go of its port before the replica took it, and a script got it meanwhile. The S3 server's ports had the same gap | They stay bound, as every other test's do |
+| `gateway-restart-forgets-trip` never saw the area again | It failed in 1 of 210 runs under load. Its master was c104's client, which had to reconnect. The harness's own master saw the area after each of 500 restarts of the gateway, on the same load | It uses that master. Its steps, times and verdict are unchanged |
+| Scripts that check a promise of a few seconds, never the same ones | Their processes shared 32 cores with 63 other scripts, the Rust tests and a browser | The scripts run after all other tests, three for every two cores |
+
+`one-period.py` still has c104's client reconnect, since that is what it tests.
+The builds of 0.5.0 and 0.6.0 run beside the Rust tests, at the lowest priority, so the scripts of upgrades are no longer skipped.

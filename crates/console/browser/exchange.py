@@ -14,14 +14,8 @@ from urllib.request import urlopen
 class Exchange:
     def __init__(self, program, top, replicas):
         self.program, self.top, self.processes = program, top, {}
-        with ExitStack() as held:
-            taken = [
-                held.enter_context(socket.create_server(("127.0.0.1", 0)))
-                for _ in range(replicas + 2)
-            ]
-            self.metrics, self.spare, *self.addresses = [
-                f"127.0.0.1:{it.getsockname()[1]}" for it in taken
-            ]
+        self.held = ExitStack()
+        self.metrics, self.spare, *self.addresses = [self.reserve() for _ in range(replicas + 2)]
         self.registry = f"[registry]\nreplicas = {self.addresses}\nidentity = 'keys'\n"
 
     def __enter__(self):
@@ -31,6 +25,14 @@ class Exchange:
         for process in self.processes.values():
             process.kill()
             process.communicate()
+        self.held.close()
+
+    def reserve(self):
+        """The port stays bound, though not listening, so nobody else gets it while its process is down."""
+        holder = self.held.enter_context(socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{holder.getsockname()[1]}"
 
     def run(self, line):
         command = [self.program, *line.split()]

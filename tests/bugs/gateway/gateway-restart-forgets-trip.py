@@ -8,7 +8,7 @@ import signal
 import time
 
 from harness import CONTROL, main
-from harness.peers import RealMaster, RealSource
+from harness.peers import RealSource
 from harness.room import BREAKER, Gateway, Room
 
 
@@ -17,7 +17,6 @@ def check():
     source = RealSource(room.now)
     room.start("t")
     gateway = Gateway(room, "gateway", "t", "t", source, BREAKER)
-    RealMaster(gateway)
     room.run_first_period(gateway)
     room.stop("t")
     source.set(10, False)
