@@ -55,7 +55,8 @@ impl Ledger {
         came: Option<Timestamp>,
         step: &mut Step,
     ) -> Outcome {
-        let added = self.ties_added.get(&switch.tie);
+        // A stamp that is still to come is from clocks that have since been put back.
+        let added = self.ties_added.get(&switch.tie).map(|it| step.at.min(*it));
         let is_untimely = |at: Timestamp| {
             at.duration_since(step.at) > MOST_AHEAD
                 || added.is_some_and(|it| it.duration_since(at) > PERIOD)

@@ -44,6 +44,10 @@ const SKIP_PATIENCE: Duration = Duration::from_secs(3);
 const MOST_SOLVES: u32 = 5;
 /// It is also once only this share of the time is left.
 const LEFT_TO_AMEND: f64 = 1.0 / 3.0;
+/// Only so many of the first are given up as soon as they are overtaken, and only while this share is left.
+/// A later one is finished even so, since there must be a schedule to amend.
+const MOST_GIVEN_UP: u32 = 2;
+const LEFT_TO_GIVE_UP: f64 = 7.0 / 8.0;
 /// An amended schedule is offered in a lull, which ends as it is published. So a long one costs nothing unless that fails.
 const LEAST_LULL: Duration = Duration::from_secs(3);
 const TRIES_IN_A_LULL: u32 = 4;
@@ -61,6 +65,8 @@ pub struct Gate {
     pub time: Time,
     pub is_active: watch::Receiver<bool>,
     pub is_eager: watch::Receiver<bool>,
+    /// What the gate would freeze now, once it has closed.
+    pub standing: watch::Receiver<Option<Frozen>>,
     pub metrics: Metrics,
     pub alarms: Alarms,
     /// Tells the outputs which schedule to hold.
@@ -272,7 +278,7 @@ impl Gate {
     async fn keep_publishing(&self, overview: &Overview, window: Window) {
         let mut candidates = Candidates::default();
         while let Err(error) = self.publish(overview, window, &mut candidates).await {
-            let rule = error.downcast_ref().and_then(protocol::Error::rule);
+            let rule = rule_of(&error);
             if rule.is_some_and(|it| it != Rule::Refrozen) {
                 candidates.last = None;
             }
@@ -295,7 +301,26 @@ impl Gate {
         }
     }
 
-    async fn candidate(&self, cycle: u64, window: Window) -> anyhow::Result<Candidate> {
+    /// Ends with the refusal that a schedule for `frozen` would get, unless it is too late to begin again.
+    async fn until_overtaken(&self, frozen: &Frozen, window: Window) -> protocol::Error {
+        let (cycle, mut standing) = (frozen.cycle.number, self.standing.clone());
+        let is_stale = |now: &Option<Frozen>| now.iter().any(|it| has_lost_summary(frozen, it));
+        if standing.wait_for(is_stale).await.is_ok()
+            && !window.has_only(LEFT_TO_GIVE_UP)
+            && let Ok(now) = self.client.call(Refreeze { cycle, lull_ms: 0 }).await
+            && let Err(refusal) = now.check_refreezes(frozen.refreezes)
+        {
+            return refusal.into();
+        }
+        pending().await
+    }
+
+    async fn candidate(
+        &self,
+        cycle: u64,
+        window: Window,
+        may_give_up: bool,
+    ) -> anyhow::Result<Candidate> {
         let patience = STANDBY_PATIENCE.min(window.solve_time());
         stand_by(&self.is_eager, window.seen + patience).await;
         let newest = self.solver.deliveries.newest(window.seen + patience);
@@ -303,7 +328,11 @@ impl Gate {
         let (frozen, shared) = (Arc::new(frozen?), shared?);
         let inputs = (shared.inputs()?).for_cycle(&self.client, &shared.version, &frozen.cycle);
         let solved = (self.solver).solve(inputs.await?, &frozen, window.solve_time());
-        let solved = solved.await?;
+        let solved = tokio::select! {
+            biased;
+            solved = solved => solved?,
+            refusal = self.until_overtaken(&frozen, window), if may_give_up => return Err(refusal.into()),
+        };
         stand_by(&self.is_active, Instant::now() + STANDBY_DELAY).await;
         Ok(Candidate {
             schedule: plan::schedule(&solved.inputs, &frozen, &solved.plan).into(),
@@ -323,7 +352,8 @@ impl Gate {
         let has_candidate = candidates.last.is_some();
         let is_done_solving = candidates.count >= MOST_SOLVES || window.has_only(LEFT_TO_AMEND);
         if candidates.next.is_none() && !(has_candidate && is_done_solving) {
-            candidates.next = Some(Box::pin(self.candidate(cycle, window)));
+            let may_give_up = candidates.count < MOST_GIVEN_UP;
+            candidates.next = Some(Box::pin(self.candidate(cycle, window, may_give_up)));
         }
         let fresh = tokio::select! {
             biased;
@@ -336,8 +366,10 @@ impl Gate {
         let (candidate, frozen, schedule) = match fresh {
             Some(fresh) => {
                 candidates.next = None;
+                let failure = fresh.as_ref().err();
+                let counts = failure.is_none_or(|it| rule_of(it) == Some(Rule::Refrozen));
+                candidates.count += u32::from(counts);
                 let candidate = &*candidates.last.insert(fresh?);
-                candidates.count += 1;
                 (
                     candidate,
                     candidate.frozen.clone(),
@@ -398,6 +430,16 @@ impl Gate {
         }
         Ok(())
     }
+}
+
+fn rule_of(error: &anyhow::Error) -> Option<Rule> {
+    error.downcast_ref().and_then(protocol::Error::rule)
+}
+
+fn has_lost_summary(then: &Frozen, now: &Frozen) -> bool {
+    let mut named = (then.areas.iter()).filter(|it| it.1.basis.version().is_some());
+    now.cycle.number == then.cycle.number
+        && named.any(|(id, then)| now.areas.get(id).is_none_or(|it| it.basis != then.basis))
 }
 
 /// Returns once it may go on, or else then.

@@ -87,7 +87,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let metrics = Metrics::default();
     let mut tasks = JoinSet::new();
     let (latest, ended) = watch::channel(Default::default());
-    let freshness = outputs::Freshness::of(ended);
+    let freshness = outputs::Freshness::of(ended, client.clone());
     serve_locally(
         (&config, &freshness),
         &fetcher,
@@ -127,7 +127,9 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     ));
     let (rehearser, hearer, counts) = (solver.clone(), client.clone(), metrics.clone());
     tasks.spawn(async move { match rehearser.rehearsals.run(&hearer, &counts).await {} });
+    let (news, standing) = watch::channel(None);
     let lookout = Lookout {
+        standing: news,
         client: client.clone(),
         solver: solver.clone(),
         clock: config.clock.clone(),
@@ -164,6 +166,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         latest,
         is_active,
         is_eager,
+        standing,
         metrics,
         alarms,
     };

@@ -40,6 +40,8 @@ pub struct Lookout {
     pub metrics: Metrics,
     /// Whether it is active, or a standby with cores of its own.
     pub is_eager: watch::Receiver<bool>,
+    /// Tells the gate's solve of late withdrawals.
+    pub standing: watch::Sender<Option<Frozen>>,
 }
 
 impl Lookout {
@@ -78,6 +80,7 @@ impl Lookout {
                 refreezes: 0,
                 areas: areas.clone(),
             };
+            (self.standing).send_replace((!is_open).then(|| frozen.clone()));
             if is_open {
                 let time = is_ripe.then(|| Clock::solve_time(self.clock.as_ref()));
                 self.solver.expect(&frozen, time);

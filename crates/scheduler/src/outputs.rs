@@ -10,6 +10,7 @@ use anyhow::Context;
 use axum::http::StatusCode;
 use axum::{Router, extract, routing::get};
 use disk::{Disk, RealDisk};
+use futures::FutureExt;
 use grid::PERIOD;
 use grid::table::{Cell, Writer};
 use optimiser::Haste;
@@ -35,6 +36,7 @@ const STALE: &str = "stale outputs";
 const LATE: &str = "late outputs";
 const BEHIND: &str =
     "the last cycle's outputs have yet to be written, so any files may be an earlier cycle's";
+const UNCONFIRMED: &str = "the registry hasn't confirmed that these outputs are the last cycle's";
 /// How long a cycle's files may take before that is a fault, and how long a reader waits for them.
 const WRITING: Duration = Duration::from_secs(30);
 const READING: Duration = Duration::from_secs(3);
@@ -65,17 +67,40 @@ pub struct Freshness {
     latest: watch::Receiver<Latest>,
     /// The cycle whose files are there, or which is known to have none.
     kept: watch::Sender<Option<CycleName>>,
+    client: Client,
 }
 
 impl Freshness {
-    pub fn of(latest: watch::Receiver<Latest>) -> Self {
+    pub fn of(latest: watch::Receiver<Latest>, client: Client) -> Self {
         let kept = watch::Sender::default();
-        Self { latest, kept }
+        Self {
+            latest,
+            kept,
+            client,
+        }
     }
 
     async fn reached(&self) {
         let mut kept = self.kept.subscribe();
         _ = (kept.wait_for(|it| *it == Some(self.latest.borrow().name()))).await;
+    }
+
+    /// A scheduler that is cut off hears of no later cycle, so only the registry can say that there is none.
+    async fn confirmed(&self) -> Result<(), protocol::Error> {
+        let mut latest = self.latest.clone();
+        let next = latest.borrow().cycle + 1;
+        if !self
+            .client
+            .cycles(Span::cycles(next, next))
+            .await?
+            .is_empty()
+        {
+            let overview = self.client.overview().await?;
+            let last = overview.last_ended.map_or(0, |it| it.cycle.number);
+            _ = latest.wait_for(|it| it.cycle >= last).await;
+        }
+        self.reached().await;
+        Ok(())
     }
 
     /// A write to a disk that has hung never fails.
@@ -372,10 +397,11 @@ pub fn routes(folder: Option<PathBuf>, freshness: Freshness, alarms: Alarms) -> 
         if is_unheard && !tokio::fs::try_exists(&file).await.unwrap_or(true) {
             return Err(missing());
         }
-        let behind = |_| (StatusCode::SERVICE_UNAVAILABLE, BEHIND.into());
-        timeout(READING, freshness.reached())
-            .await
-            .map_err(behind)?;
+        if !matches!(timeout(READING, freshness.confirmed()).await, Ok(Ok(()))) {
+            let is_written = freshness.reached().now_or_never().is_some();
+            let cause = if is_written { UNCONFIRMED } else { BEHIND };
+            return Err((StatusCode::SERVICE_UNAVAILABLE, cause.into()));
+        }
         tokio::fs::read(file).await.map_err(|_| missing())
     };
     Router::new().route("/outputs/{name}", get(read))

@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{RecvTimeoutError, channel};
-use std::sync::{OnceLock, RwLock, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, Weak};
 use std::time::{Duration, Instant};
 
 use optimiser::{Haste, Hurry};
@@ -17,9 +17,11 @@ const STOPGAP_TIME: f64 = 0.4;
 const LAST_CALL: f64 = 3.6;
 /// An answer may still have to be amended. On slow cores, that is left this share of what the rough stopgap took.
 const TO_AMEND: f64 = 0.5;
+/// The stopgap begins sooner if that is needed to leave this multiple of what the last rough one took.
+const ROUGH_ROOM: f64 = 2.0;
 
-/// From then on, the solve leaves its cores to the rough stopgap until that is ready.
-const GIVING_WAY: f64 = 2.0;
+/// So long after its start, the solve leaves its cores to the rough stopgap until that is ready.
+const GIVING_WAY: f64 = 0.5;
 
 /// Summaries that haven't arrived by then are done without, which leaves time to prepare the rest and solve.
 const LAST_FETCH: f64 = 2.0;
@@ -39,13 +41,16 @@ pub struct Allowance {
     running: OnceLock<(Instant, Duration)>,
     /// Until then, an answer waits for a search.
     patient_until: Instant,
+    /// How long the last rough stopgap took, of any solve.
+    last_rough: Arc<Mutex<Duration>>,
 }
 
 impl Allowance {
-    pub fn new(patient_until: Instant) -> Self {
+    pub fn new(patient_until: Instant, last_rough: Arc<Mutex<Duration>>) -> Self {
         Self {
             running: OnceLock::new(),
             patient_until,
+            last_rough,
         }
     }
 
@@ -67,10 +72,18 @@ impl Allowance {
         self.running.get().map_or(Duration::from_millis(20), left)
     }
 
-    /// In quarters.
+    /// In quarters: `latest`, or sooner if that would leave less than `needed`.
+    fn leaving(&self, needed: Duration, latest: f64) -> f64 {
+        let needed = (self.running.get()).map_or(0.0, |it| needed.div_duration_f64(it.1));
+        latest.min((f64::from(SOLVES_IN_TIME) - needed).max(0.0))
+    }
+
     fn last_call(&self, rough_took: Duration) -> f64 {
-        let took = (self.running.get()).map_or(0.0, |it| rough_took.div_duration_f64(it.1));
-        LAST_CALL.min((f64::from(SOLVES_IN_TIME) - TO_AMEND * took).max(0.0))
+        self.leaving(rough_took.mul_f64(TO_AMEND), LAST_CALL)
+    }
+
+    fn last_rough(&self) -> MutexGuard<'_, Duration> {
+        self.last_rough.lock().expect("no holder panics")
     }
 
     /// For work that begins `after` so many quarters, and hurries after `own` more.
@@ -110,24 +123,26 @@ pub fn solve_in_time<T: Send>(
         first.map(|it| it.send(answer)).is_some()
     };
     let (stopgap, rough_took) = (&stopgap, &OnceLock::new());
+    let rough_needs = allowance.last_rough().mul_f64(ROUGH_ROOM);
+    let stopgap_start = &|| allowance.leaving(rough_needs, STOPGAP_START);
     let unfinished = std::thread::scope(|scope| {
         let (_running, ended) = channel::<()>();
         scope.spawn(move || {
-            let lasts_until = |quarters| {
-                while ended.recv_timeout(allowance.left(quarters)) == Err(RecvTimeoutError::Timeout)
-                {
-                    if allowance.left(quarters).is_zero() {
+            let lasts_until = |quarters: &dyn Fn() -> f64| {
+                let left = || allowance.left(quarters());
+                while ended.recv_timeout(left()) == Err(RecvTimeoutError::Timeout) {
+                    if left().is_zero() {
                         return true;
                     }
                 }
                 false
             };
-            if !lasts_until(STOPGAP_START) {
+            if !lasts_until(stopgap_start) {
                 return;
             }
             let (ready, made) = channel();
             scope.spawn(move || {
-                let own_haste = || haste(STOPGAP_START, STOPGAP_TIME);
+                let own_haste = || haste(stopgap_start(), STOPGAP_TIME);
                 let began = Instant::now();
                 let kinds = [Stopgap::Rough, Stopgap::Unguarded].into_iter();
                 for kind in kinds.take_while(|_| own_haste() < Haste::Cancelled) {
@@ -138,7 +153,9 @@ pub fn solve_in_time<T: Send>(
                 }
                 _ = rough_took.set(began.elapsed());
             });
-            if lasts_until(allowance.last_call(*rough_took.wait())) {
+            let took = *rough_took.wait();
+            *allowance.last_rough() = took;
+            if lasts_until(&|| allowance.last_call(took)) {
                 made.try_iter()
                     .last()
                     .or_else(|| made.recv().ok())
@@ -146,7 +163,7 @@ pub fn solve_in_time<T: Send>(
             }
         });
         let answer = solve(&|| {
-            if allowance.left(GIVING_WAY).is_zero() {
+            if allowance.left(stopgap_start() + GIVING_WAY).is_zero() {
                 rough_took.wait();
             }
             haste(0.0, 1.0)
@@ -185,12 +202,11 @@ pub fn solve_in_time<T: Send>(
 #[cfg(test)]
 mod tests {
     use std::cell::{Cell, RefCell};
-    use std::sync::Arc;
 
     use super::*;
 
     fn from_now(quarter: Duration) -> Allowance {
-        let allowance = Allowance::new(Instant::now() + quarter);
+        let allowance = Allowance::new(Instant::now() + quarter, Arc::default());
         allowance.start(Instant::now(), quarter);
         allowance
     }
@@ -256,7 +272,7 @@ mod tests {
     #[test]
     fn time_before_the_gate_brings_no_haste_and_no_stopgap() {
         let (sender, mut result) = oneshot::channel();
-        let allowance = &Allowance::new(Instant::now());
+        let allowance = &Allowance::new(Instant::now(), Arc::default());
         let held_up = |haste: Hurry| {
             std::thread::sleep(Duration::from_millis(100));
             let before = haste();
@@ -280,6 +296,26 @@ mod tests {
         let allowance = from_now(Duration::from_secs(10));
         let calls = [0, 5, 20, 100].map(|it| allowance.last_call(Duration::from_secs(it)));
         assert_eq!(calls, [LAST_CALL, LAST_CALL, 3.0, 0.0]);
+    }
+
+    #[test]
+    fn after_a_stopgap_that_took_most_of_the_time_the_next_begins_at_the_gate() {
+        let (sender, mut result) = oneshot::channel();
+        let hour = Duration::from_secs(3600);
+        let allowance = from_now(hour);
+        *allowance.last_rough() = 3 * hour;
+        let (made, is_made) = channel();
+        solve_in_time(
+            |_| is_made.recv_timeout(Duration::from_secs(60)).is_ok(),
+            |_, _| made.send(()).ok().and(None),
+            |_, _| false,
+            |first, _| first,
+            &allowance,
+            sender,
+            &Weak::new(),
+        );
+        assert_eq!(result.try_recv(), Ok(true));
+        assert!(*allowance.last_rough() < hour, "a quick one ends that");
     }
 
     #[test]

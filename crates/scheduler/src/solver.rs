@@ -35,6 +35,7 @@ pub struct Solver {
     leads: Arc<Leads>,
     /// How long the last solve took that wasn't stopped.
     taken: Arc<Mutex<Duration>>,
+    last_rough: Arc<Mutex<Duration>>,
     /// The latest solve watches this, and stops its search when it is dropped.
     latest: Mutex<Arc<()>>,
 }
@@ -80,6 +81,7 @@ impl Solver {
             ahead,
             leads,
             taken: Arc::default(),
+            last_rough: Arc::default(),
             latest: Mutex::default(),
         }
     }
@@ -151,7 +153,7 @@ impl Solver {
         let (cache, threads, began) = (self.cache.clone(), self.threads, Instant::now());
         let (leads, recall, is_latest) =
             (self.leads.clone(), self.recall.clone(), self.supersede());
-        let allowance = Arc::new(Allowance::new(began + time));
+        let allowance = Arc::new(Allowance::new(began + time, self.last_rough.clone()));
         let head_start = self.rehearsals.end(&frozen);
         let job = Job {
             inputs: inputs.clone(),
