@@ -28,7 +28,7 @@ class Exchange:
         self.held.close()
 
     def reserve(self):
-        """The port stays bound, though not listening, so nobody else gets it while its process is down."""
+        """It stays bound, though not listening, so nobody else gets it before its process."""
         holder = self.held.enter_context(socket.socket())
         holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         holder.bind(("127.0.0.1", 0))
