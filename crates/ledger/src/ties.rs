@@ -57,6 +57,9 @@ impl Ledger {
     ) -> Outcome {
         // A stamp that is still to come is from clocks that have since been put back.
         let added = self.ties_added.get(&switch.tie).map(|it| step.at.min(*it));
+        // After a restore, the order is repeated later than the reports that it first preceded.
+        let lost = came.filter(|it| self.may_have_lost_report(&switch.tie, &area, *it));
+        let added = added.map(|it| lost.map_or(it, |came| it.min(came)));
         let is_untimely = |at: Timestamp| {
             at.duration_since(step.at) > MOST_AHEAD
                 || added.is_some_and(|it| it.duration_since(at) > PERIOD)
