@@ -36,7 +36,7 @@ def check():
         shift_clock(x, area, pause_s)  # Or its files would be as young as before the pause.
     x.restore_all()
     x.flexgate(*x.ADD)
-    x.start_areas("t", "u")
+    x.start("t", "u")
     x.expect("both reports", lambda: len(x.view("t").ties["hydro"].reports) == 2)
     time.sleep(2)
     holds = until(lambda: all(map(x.has_summary, x.areas)), 30)
