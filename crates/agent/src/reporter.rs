@@ -128,16 +128,17 @@ impl<S: Site> Agent<'_, S> {
                 let restless = Rejection::unverifiable(cause).verification;
                 let (session, id) = (&self.session, delivery.id());
                 let report = || session.report(cycle, id, view.ties_revision, restless.clone());
-                persist(report).await?.verdict
+                persist(report).await?
             }
             stands => stands?,
         };
+        let (gave_up, stands) = (Rejection::is_given_up(&stands), stands.verdict);
         self.site.reported(cycle, stands);
         let passed = stands == Verdict::Passed;
         // A live period runs by the clock, however many gates have closed since its own.
         let expired = !setting.is_live && self.view().cycle.number > cycle + 1;
-        if stands == Verdict::Failed && !expired {
-            self.site.make_do(&setting, delivery).await;
+        if (stands == Verdict::Failed || gave_up) && !expired {
+            self.site.make_do(&setting, delivery, gave_up).await;
             return Ok(Some(cycle));
         }
         let pass = outcome.map_or_else(|_| Pass::Earlier(delivery.into()), Pass::Checked);
@@ -178,13 +179,14 @@ impl<S: Site> Agent<'_, S> {
                 let pass = Pass::Earlier(delivery.into());
                 self.site.follow(cycle, &setting, Some(pass)).await;
             } else {
-                self.site.make_do(&setting, delivery).await;
+                let gave_up = verdict != Verdict::Failed;
+                self.site.make_do(&setting, delivery, gave_up).await;
             }
         }
         Ok(())
     }
 
-    /// An earlier schedule, if it passed or failed.
+    /// An earlier schedule, if it passed or failed, or if the search for its outputs gave up.
     async fn judged_schedule(&self, cycle: u64) -> Result<Option<(Verdict, Delivery)>, Error> {
         if self.view().owed.contains(&cycle) {
             // The last process may have saved a result that it never sent.
@@ -196,8 +198,10 @@ impl<S: Site> Agent<'_, S> {
             ..Span::newest(1)
         };
         let reports = persist(|| self.client.reports(Some(self.area), span)).await?;
-        let verdict = reports.first().map(|it| it.verification.verdict);
-        let Some(verdict @ (Verdict::Passed | Verdict::Failed)) = verdict else {
+        let is_judged =
+            |it: &&Verification| it.verdict != Verdict::Unverifiable || Rejection::is_given_up(it);
+        let result = reports.first().map(|it| &it.verification).filter(is_judged);
+        let Some(verdict) = result.map(|it| it.verdict) else {
             return Ok(None);
         };
         let delivery = persist(|| self.client.receive(self.area, cycle)).await?;
@@ -219,7 +223,7 @@ impl<S: Site> Agent<'_, S> {
         self.site.verify(setting, delivery, private).await
     }
 
-    async fn report_expired(&self, delivery: &Delivery) -> Result<Verdict, Error> {
+    async fn report_expired(&self, delivery: &Delivery) -> Result<Verification, Error> {
         let expired = Rejection::unverifiable("the schedule expired before the area received it");
         let ties = self.view().ties_revision;
         self.report(delivery, ties, expired.verification).await
@@ -288,7 +292,7 @@ impl<S: Site> Agent<'_, S> {
         delivery: &Delivery,
         ties: u64,
         fresh: Verification,
-    ) -> Result<Verdict, Error> {
+    ) -> Result<Verification, Error> {
         let (cycle, id) = (delivery.header.cycle, delivery.id());
         let result = match self.store.result(cycle, id, ties).await {
             Some(saved) => saved,
@@ -299,6 +303,6 @@ impl<S: Site> Agent<'_, S> {
         };
         let stands = persist(|| self.session.report(cycle, id, ties, result.clone())).await?;
         tracing::info!(cycle, result = %stands.verdict, detail = stands.detail, "reported");
-        Ok(stands.verdict)
+        Ok(stands)
     }
 }

@@ -143,6 +143,8 @@ pub struct Proof {
     pub private: Vec<u8>,
 }
 
+const GAVE_UP: &str = "the search for outputs gave up";
+
 /// Why a schedule didn't pass.
 #[derive(Debug)]
 pub struct Rejection {
@@ -161,6 +163,15 @@ impl Rejection {
 
     pub fn unverifiable(why: impl ToString) -> Self {
         Self::new(Verdict::Unverifiable, why)
+    }
+
+    /// The search found no outputs, but nothing shows that there are none.
+    pub fn given_up(at: &str) -> Self {
+        Self::unverifiable(format!("{GAVE_UP}: {at}"))
+    }
+
+    pub fn is_given_up(result: &Verification) -> bool {
+        result.verdict == Verdict::Unverifiable && result.detail.starts_with(GAVE_UP)
     }
 }
 
@@ -328,13 +339,14 @@ pub trait Site: Send + Sync {
     ) -> impl Future<Output = ()> + Send;
 
     /// As [`Site::follow`] with no pass, for a schedule that has failed. It gives outputs only where the
-    /// plans would break a limit.
+    /// plans would break a limit. If the search only `gave_up`, it gives them anyway.
     fn make_do(
         self: &Arc<Self>,
         setting: &Setting,
-        failed: Delivery,
+        schedule: Delivery,
+        _gave_up: bool,
     ) -> impl Future<Output = ()> + Send {
-        self.follow(failed.header.cycle, setting, None)
+        self.follow(schedule.header.cycle, setting, None)
     }
 
     /// Whether it keeps the proof of each summary that a schedule named.

@@ -100,6 +100,12 @@ pub fn processor_time() -> std::time::Duration {
     time.try_into().unwrap_or_default()
 }
 
+/// The same for this thread alone.
+pub fn thread_time() -> std::time::Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().unwrap_or_default()
+}
+
 /// The name of the threads that compute summaries. Their priority can't tell them from the rest,
 /// which may have the lowest already.
 pub const SOLVER_THREAD: &std::ffi::CStr = c"solver";

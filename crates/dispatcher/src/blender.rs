@@ -91,6 +91,12 @@ impl<'a> Opened<'a> {
         Some(opened)
     }
 
+    /// The most that the imaginary device adds to any blend.
+    pub fn most_nudge_mva(&self) -> f64 {
+        let nudges = (0..self.triangulation.corners.len()).map(|it| self.witnesses.nudge_mva(it));
+        nudges.map(Complex::norm).fold(0.0, f64::max)
+    }
+
     /// Plants keep the ranges that were proved, as far as the newest forecast has that much.
     fn keep_proved_powers(&mut self, day: &Day, proved_powers: &[f32], overlooked: f64) {
         for index in (0..day.devices.len()).filter(|&index| day.devices[index].store.is_none()) {

@@ -36,8 +36,9 @@ pub struct Course<'a> {
     pub changes: &'a [Change],
     /// From this period on, outputs need room for forecast error even where the proof has lapsed.
     pub roomy_from: usize,
-    /// Only work in the background has one.
-    pub pause: Option<Pause<'a>>,
+    pub pause: Pause<'a>,
+    /// Whether it is work in the background, which may end at any point. Otherwise the proof's own blends are always tried.
+    pub is_leisurely: bool,
 }
 
 /// How far one try at a series got.
@@ -57,7 +58,6 @@ impl Try {
             outputs: self.outputs,
             ends: self.ends,
             failure,
-            gave_up: false,
         }
     }
 }
@@ -82,7 +82,8 @@ impl<'a> Course<'a> {
             blended: None,
             changes: &[],
             roomy_from: day.periods,
-            pause: None,
+            pause: NO_PAUSE,
+            is_leisurely: false,
         }
     }
 
@@ -99,7 +100,7 @@ impl<'a> Course<'a> {
             true => &[(error, false), (0.0, true), (error, true)],
             false => &[(0.0, true)],
         };
-        let mut best = self.follow_once(exchanges);
+        let mut best = self.for_blends().follow_once(exchanges);
         for &(overlooked, mends) in others {
             let other = Self {
                 overlooked,
@@ -186,7 +187,7 @@ impl<'a> Course<'a> {
         let request = Request {
             voltage: self.voltages[0],
             is_running: false,
-            pause: self.pause.unwrap_or(NO_PAUSE),
+            pause: self.pause,
             ..Request::new(self.day, exchanges, Some(self.evidence))
         };
         request.cheapest(&known, None).unwrap_or(known)
@@ -194,7 +195,17 @@ impl<'a> Course<'a> {
 
     /// Lets other work go first. Returns whether the search is still wanted.
     pub fn goes_on(&self) -> bool {
-        self.pause.is_none_or(|it| it().is_continue())
+        (self.pause)().is_continue()
+    }
+
+    /// For its first try, which takes little time, and is all that a schedule needs unless the input has changed.
+    pub fn for_blends(&self) -> Self {
+        let pause = if self.is_leisurely {
+            self.pause
+        } else {
+            NO_PAUSE
+        };
+        Self { pause, ..*self }
     }
 
     /// A setpoint may pass its facets by a solver's tolerance, and a blend may miss it by a little.
@@ -244,11 +255,7 @@ impl<'a> Course<'a> {
         let mut buffers = <[Vec<u8>; LANES]>::default();
         for periods in periods.chunks(LANES) {
             if !self.goes_on() {
-                return Err(Failure {
-                    period: periods[0],
-                    limit: "a search that was abandoned".into(),
-                    shortfall_mw: 0.0,
-                });
+                return Err(abandoned(periods[0]));
             }
             let opened = periods
                 .iter()
@@ -392,6 +399,14 @@ impl<'a> Course<'a> {
             });
         }
         Ok(())
+    }
+}
+
+pub fn abandoned(period: usize) -> Failure {
+    Failure {
+        period,
+        limit: "a search that was abandoned".into(),
+        shortfall_mw: 0.0,
     }
 }
 

@@ -3,8 +3,12 @@
 use certificate::Evidence;
 use grid::{Basis, Complex, Day, Period, Response};
 
+use crate::blender::{Opened, places};
+
 /// Files round their figures by less than this share.
 const ROUNDED: f64 = 1e-5;
+/// Losses, curves and the loads' responses may add as much again to what a forecast moves.
+const WITH_ANSWERS: f64 = 2.0;
 
 /// How one period's input differs from what was proved.
 #[derive(Clone, Debug, PartialEq)]
@@ -98,6 +102,27 @@ pub fn changes(day: &Day, evidence: &Evidence) -> Vec<Change> {
         }
     };
     (0..day.periods).map(of_period).collect()
+}
+
+/// For each period, the most in MVA by which outputs that pass may leave their setpoint: its declared tolerance, and
+/// what its forecast has moved within the stated errors. It ends before a damaged page.
+pub fn leeways(day: &Day, evidence: &Evidence) -> Vec<f64> {
+    let (changes, places) = (changes(day, evidence), places(day, evidence));
+    let (proved, mut buffer) = (proved_day(evidence), Vec::new());
+    let leeway = |period: usize| {
+        let overlooked = day.forecast_error.solar + ROUNDED;
+        let page = (period, &mut buffer);
+        let opened = Opened::new(day, evidence, places.as_deref(), page, overlooked)?;
+        let now = day.period_on_forecast(period);
+        let powers = opened.figures.p_max.iter().zip(&now.p_max);
+        let mut moved: f64 = powers.map(|(asked, has)| (asked - has).max(0.0)).sum();
+        if let (Some(proved), Some(Change::Foreseen(_))) = (&proved, changes.get(period)) {
+            let loads = proved.period_on_forecast(period).fixed.into_iter();
+            moved += (loads.zip(&now.fixed).map(|it| (it.0 - it.1).norm())).sum::<f64>();
+        }
+        Some(opened.most_nudge_mva() + WITH_ANSWERS * moved * day.network.base_mva)
+    };
+    (0..day.periods).map_while(leeway).collect()
 }
 
 /// Or narrower ones on the exchange, with the same devices at the same buses, whatever their ratings.

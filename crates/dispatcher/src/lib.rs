@@ -28,6 +28,7 @@ pub use cheapest::Request;
 pub use columns::complete;
 pub use fit::fit_stores;
 pub use lane::sketch;
+pub use lapse::leeways;
 pub use memory::Memory;
 pub use reserves::Reserves;
 
@@ -53,9 +54,8 @@ pub struct Carried {
     pub outputs: Outputs,
     /// What the first period's become at the low and the high end of the band.
     pub ends: Option<[Vec<Complex>; 2]>,
+    /// The search is local, and may have been cut short, so other outputs may carry that period.
     pub failure: Option<Failure>,
-    /// Whether the search stopped with ways left to try, so that the failure shows nothing.
-    pub gave_up: bool,
 }
 
 impl Carried {
@@ -64,14 +64,9 @@ impl Carried {
         let Some(other) = self.failure.as_ref().and_then(|_| other().into()) else {
             return self;
         };
-        let gave_up = self.gave_up || other.gave_up;
-        let best = match other.outputs.len() > self.outputs.len() {
+        match other.outputs.len() > self.outputs.len() {
             true => other,
             false => self,
-        };
-        Self {
-            gave_up: gave_up && best.failure.is_some(),
-            ..best
         }
     }
 
@@ -214,7 +209,17 @@ pub fn verify(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Result<
 
 /// The same, with the outputs of every period before the first that fails.
 pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Carried {
-    carry(day, evidence, setpoints, None, None)
+    carry(day, evidence, setpoints, None, (NO_PAUSE, false))
+}
+
+/// The same, but once the proof's own blends have failed, the `pause` may end the search for others.
+pub fn verify_within(
+    day: &Day,
+    evidence: &Evidence,
+    setpoints: &[Vec<f64>],
+    pause: Pause,
+) -> Carried {
+    carry(day, evidence, setpoints, None, (pause, false))
 }
 
 /// The same, at the cost of what has changed since the last series that the `memory` has seen.
@@ -223,8 +228,9 @@ pub fn verify_again(
     evidence: &Evidence,
     setpoints: &[Vec<f64>],
     memory: &Memory,
+    pause: Pause,
 ) -> Carried {
-    carry(day, evidence, setpoints, Some(memory), None)
+    carry(day, evidence, setpoints, Some(memory), (pause, false))
 }
 
 /// The same where no verdict rests on it. It gives up sooner on stores that fall short, and at once if
@@ -236,7 +242,7 @@ pub fn verify_at_leisure(
     memory: &Memory,
     pause: Pause,
 ) -> Carried {
-    carry(day, evidence, setpoints, Some(memory), Some(pause))
+    carry(day, evidence, setpoints, Some(memory), (pause, true))
 }
 
 fn carry(
@@ -244,7 +250,7 @@ fn carry(
     evidence: &Evidence,
     setpoints: &[Vec<f64>],
     memory: Option<&Memory>,
-    pause: Option<Pause>,
+    (pause, is_leisurely): (Pause, bool),
 ) -> Carried {
     let is_whole = |setpoint: &&Vec<f64>| {
         setpoint.len() >= 2 && setpoint.iter().all(|value| value.is_finite())
@@ -272,9 +278,10 @@ fn carry(
         // The caller proves the first across the whole band, and may have to make do with less.
         roomy_from: 1,
         pause,
+        is_leisurely,
         ..Course::new(day, evidence, setpoints, &middle)
     };
-    let again = memory.and_then(|it| it.blends.with(|it| course.follow_again(it)));
+    let again = memory.and_then(|it| it.blends.with(|it| course.for_blends().follow_again(it)));
     let mending = Course {
         mends: true,
         ..course

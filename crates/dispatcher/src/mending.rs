@@ -8,7 +8,7 @@ use certificate::{Devices, Failure, Flows, Judge};
 use grid::{Complex, Period};
 
 use crate::afresh::Afresh;
-use crate::follow::{Course, Try};
+use crate::follow::{Course, Try, abandoned};
 use crate::lane::Lane;
 use crate::mend::Mender;
 use crate::wishes::Wishes;
@@ -46,7 +46,7 @@ impl Mending<'_> {
         let spent = Cell::new(0);
         let may_spend = |work| {
             spent.set(spent.get() + work);
-            course.pause.is_none() || spent.get() <= MOST_WORK_AT_LEISURE && course.goes_on()
+            (!course.is_leisurely || spent.get() <= MOST_WORK_AT_LEISURE) && course.goes_on()
         };
         let mut own = Mending {
             may_spend: &may_spend,
@@ -69,7 +69,6 @@ impl Mending<'_> {
                 furthest = own.done.clone().until(Some(failure));
             }
             let Some(wish) = own.wish.take() else { break };
-            furthest.gave_up = steps_back == MOST_STEPS_BACK;
             own.wishes.set(period, wish);
             own.done.outputs.pop();
             own.devices.pop();
@@ -82,6 +81,9 @@ impl Mending<'_> {
         course.aim(self.done.outputs.len(), |first, mut lanes, flows| {
             let mut periods = (first..).zip(&mut lanes);
             periods.try_for_each(|(period, lane)| {
+                if !course.goes_on() {
+                    return Err(abandoned(period));
+                }
                 if let Some(start) = self.starts.get(period) {
                     lane.outputs.clone_from(start);
                 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
 use certificate::Evidence;
+use dispatcher::Pause;
 use grid::Doubt;
 use jiff::Timestamp;
 use ledger::Fallback;
@@ -23,6 +24,7 @@ use summary::{Delivery, Digest};
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
+use super::solver::Allowance;
 use super::{StationRunner, lock};
 
 /// How long a verification waits for the outputs of the periods before its own.
@@ -185,6 +187,12 @@ impl StationRunner {
         Ok((rest.map_err(Rejection::unverifiable)?, orders))
     }
 
+    fn allowance(&self) -> Allowance {
+        let case = self.studied.borrow().clone();
+        let takes = case.map(|it| self.solver.effort(&it.0).time_left());
+        lock(&self.solver.allowance).for_summary_that(takes.unwrap_or_default())
+    }
+
     /// It blocks.
     fn check(
         &self,
@@ -192,6 +200,7 @@ impl StationRunner {
         delivery: Delivery,
         private: Option<Vec<u8>>,
         rehearsal: Option<Rehearsal>,
+        pause: Pause,
     ) -> Result<Checked, Rejection> {
         let (rest, mut orders) = self.to_check(setting, delivery, private)?;
         if let Err(alarm) = self.step(|state| state.check_meter()) {
@@ -208,7 +217,7 @@ impl StationRunner {
         if let Some(checked) = rehearsal.and_then(|it| it.confirm(&rest, &orders)) {
             return Ok(checked);
         }
-        match search::verify(&rest, orders) {
+        match search::verify(&rest, orders, pause) {
             (checked, None) => Ok(checked.expect("a pass has outputs")),
             (checked, Some(rejection)) => {
                 if let Some(checked) = checked {
@@ -435,7 +444,9 @@ impl Site for StationRunner {
             let mut turn = station.solver.board.claim(*lock(&station.verified_in));
             turn.await_turn(Urgency::Verification);
             let began = Instant::now();
-            let checked = station.check(&setting, delivery, private, rehearsal);
+            let check = |pause: Pause| station.check(&setting, delivery, private, rehearsal, pause);
+            let turn = (turn, Urgency::Verification);
+            let checked = station.solver.within(station.allowance(), turn, check);
             *lock(&station.verified_in) = began.elapsed();
             checked
         })
@@ -451,12 +462,14 @@ impl Site for StationRunner {
         let (setting, wanted) = (self.own(setting), Arc::new(()));
         let (is_wanted, finding) = (Arc::downgrade(&wanted), self.rehearsals.begin(&draft.part));
         self.blocking(move |station| {
-            let _turn = station.await_turn(Urgency::Errand);
+            let turn = (station.await_turn(Urgency::Errand), Urgency::Errand);
             let mut rehearsal = lock(&finding);
             if is_wanted.strong_count() > 0
                 && let Ok((rest, orders)) = station.to_check(&setting, draft, Some(private))
             {
-                *rehearsal = Rehearsal::new(&rest, orders);
+                let rehearse = |pause: Pause| Rehearsal::new(&rest, orders, pause);
+                *rehearsal =
+                    (station.solver).within(station.allowance().for_draft(), turn, rehearse);
             }
         })
         .await;
@@ -484,9 +497,10 @@ impl Site for StationRunner {
         self.carry_out(decided).await;
     }
 
-    async fn make_do(self: &Arc<Self>, setting: &Setting, failed: Delivery) {
+    async fn make_do(self: &Arc<Self>, setting: &Setting, schedule: Delivery, gave_up: bool) {
         let is_live = self.turn_to(setting).await.is_live;
-        let orders = Orders::of(failed, ByteBuf::new(), Duty::Watch, is_live);
+        let duty = if gave_up { Duty::Approach } else { Duty::Watch };
+        let orders = Orders::of(schedule, ByteBuf::new(), duty, is_live);
         self.carry_out((orders, None)).await;
     }
 

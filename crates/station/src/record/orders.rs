@@ -36,7 +36,7 @@ pub struct Schedule {
 /// What its verification leaves the area to do about a schedule.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Duty {
-    /// It failed, so the area only comes as near to its first setpoint as is safe.
+    /// It has no pass, so the area only comes as near to its first setpoint as is safe.
     Approach,
     /// It passed.
     Follow,

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use super::{Checked, Decision, Rest, verify};
+use dispatcher::Pause;
+
+use super::verify::judge;
+use super::{Checked, Decision, Rest};
 use crate::record::Orders;
 
 /// A pass. Nothing may follow it until it is [confirmed](Self::confirm).
@@ -13,14 +16,14 @@ pub struct Rehearsal {
 
 impl Rehearsal {
     /// `None` if the draft fails, or if its verdict can't last.
-    pub fn new(rest: &Rest, draft: Orders) -> Option<Self> {
-        let (Some((draft, Some(decision))), None) = verify(rest, draft) else {
+    pub fn new(rest: &Rest, draft: Orders, pause: Pause) -> Option<Self> {
+        let (Some((draft, Some(decision))), None) = judge(rest, draft, pause) else {
             return None;
         };
         is_lasting(rest).then_some(Self { draft, decision })
     }
 
-    /// What [`verify`] would give, if the `orders` have the draft's setpoints and proof, and the input is the same.
+    /// What [`verify`](super::verify) would give, if the `orders` have the draft's setpoints and proof, and the input is the same.
     pub fn confirm(self, rest: &Rest, orders: &Orders) -> Option<Checked> {
         let Self {
             draft,

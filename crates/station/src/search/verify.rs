@@ -4,7 +4,7 @@ use std::sync::Weak;
 
 use agent::Rejection;
 use certificate::{ALLOWED_MISS, Evidence, Failure};
-use dispatcher::NO_PAUSE;
+use dispatcher::{NO_PAUSE, Pause};
 use grid::{Complex, Day};
 use ledger::Verdict;
 
@@ -13,42 +13,65 @@ use super::first::{First, Grade, Unheld, pinned};
 use super::{
     Decision, Found, Promise, RESTATED, Rest, SAFEST_STAND, Search, blend_of, breach_on_plan,
 };
-use crate::record::{Duty, Orders, gain};
-
-const GAVE_UP: &str = "the search for outputs gave up";
+use crate::record::gain::{self, Gains};
+use crate::record::{Duty, Orders};
 
 /// Orders, with the outputs that their verification found, unless those need another search.
 pub type Checked = (Orders, Option<Decision>);
 type Outcome = (Option<Checked>, Option<Rejection>);
 
 /// Judges `orders` that would be followed if they passed. A schedule that fails leaves some too.
-pub fn verify(rest: &Rest, orders: Orders) -> Outcome {
+///
+/// The `pause` may end a search for other outputs than the proof's. The first period still gets its own then.
+pub fn verify(rest: &Rest, orders: Orders, pause: Pause) -> Outcome {
+    match judge(rest, orders, pause) {
+        (Some((orders, None)), Some(why)) if Rejection::is_given_up(&why.verification) => {
+            let decision = search(rest, &orders, false).run(NO_PAUSE, |_| ());
+            (Some((orders, Some(decision))), Some(why))
+        }
+        outcome => outcome,
+    }
+}
+
+pub(super) fn judge(rest: &Rest, orders: Orders, pause: Pause) -> Outcome {
     match rest.restated() {
-        None => verify_on(rest, orders),
-        Some(changed) => verify_either_way(rest, &changed, orders),
+        None => verify_on(rest, orders, pause),
+        Some(changed) => verify_either_way(rest, &changed, orders, pause),
+    }
+}
+
+fn search(rest: &Rest, orders: &Orders, is_whole: bool) -> Search {
+    Search {
+        orders: orders.clone().into(),
+        rest: rest.clone(),
+        is_whole,
+        standing: None,
+        must_stay: false,
+        inherited: None,
+        rough: None,
+        wanted: Weak::new(),
     }
 }
 
 /// Nothing says whether devices have really `changed`, or were only restated. A result must hold for both.
-fn verify_either_way(rest: &Rest, changed: &Rest, orders: Orders) -> Outcome {
+fn verify_either_way(rest: &Rest, changed: &Rest, orders: Orders, pause: Pause) -> Outcome {
     let unknown = (None, Some(Rejection::unverifiable(RESTATED)));
-    match verify_on(changed, orders.clone()) {
-        (_, None) if verify_on(rest, orders.clone()).1.is_some() => unknown,
+    let gave_up = |it: &Rejection| Rejection::is_given_up(&it.verification);
+    match verify_on(changed, orders.clone(), pause) {
+        (_, None) if let other @ (_, Some(_)) = verify_on(rest, orders.clone(), pause) => {
+            match other {
+                (Some((orders, _)), Some(why)) if gave_up(&why) => {
+                    (Some((orders, None)), Some(why))
+                }
+                _ => unknown,
+            }
+        }
         (checked, None) => {
-            let search = Search {
-                orders: orders.clone().into(),
-                rest: rest.clone(),
-                is_whole: true,
-                standing: None,
-                must_stay: false,
-                inherited: None,
-                rough: None,
-                wanted: Weak::new(),
-            };
-            let decision = search.run(NO_PAUSE, |_| ());
+            let decision = search(rest, &orders, true).run(NO_PAUSE, |_| ());
             let is_safe = decision.shortfall.iter().all(|it| it.period > orders.start);
             let unused = checked.and_then(|it| it.1?.first);
-            let is_carried = |(given, unused)| carries_on(rest, changed, &orders, given, unused);
+            let is_carried =
+                |(given, unused)| carries_on([rest, changed], &orders, [given, unused], pause);
             match is_safe
                 && decision.output.schedule_id.is_some()
                 && (decision.first.as_ref().zip(unused.as_ref())).is_some_and(is_carried)
@@ -57,7 +80,8 @@ fn verify_either_way(rest: &Rest, changed: &Rest, orders: Orders) -> Outcome {
                 false => unknown,
             }
         }
-        (Some(_), Some(_)) => match verify_on(rest, orders) {
+        (Some((orders, _)), Some(why)) if gave_up(&why) => (Some((orders, None)), Some(why)),
+        (Some(_), Some(_)) => match verify_on(rest, orders, pause) {
             (Some((orders, _)), failed @ Some(_)) => (Some((orders, None)), failed),
             _ => unknown,
         },
@@ -67,14 +91,23 @@ fn verify_either_way(rest: &Rest, changed: &Rest, orders: Orders) -> Outcome {
 
 /// Whether the later periods can be carried with the `changed` figures, from where the `given` outputs leave
 /// the stores. Those are for the old figures. The `unused` ones make the first setpoint with the new.
-fn carries_on(rest: &Rest, changed: &Rest, orders: &Orders, given: &First, unused: &First) -> bool {
+fn carries_on(
+    [rest, changed]: [&Rest; 2],
+    orders: &Orders,
+    [given, unused]: [&First; 2],
+    pause: Pause,
+) -> bool {
     let schedule = orders.schedule.as_ref().expect("it was delivered");
     let Some(evidence) = &schedule.evidence else {
         return true;
     };
     let gains = |on: &Rest, first: &First| gain::of_outputs(&on.case.day, &first.dispatch.middle);
     let assumed = gains(changed, unused);
-    let known = dispatcher::verify(&changed.day(None), evidence, &schedule.setpoints);
+    let outputs = |day: &Day| {
+        let carried = dispatcher::verify_within(day, evidence, &schedule.setpoints, pause);
+        carried.failure.is_none().then_some(carried.outputs)
+    };
+    let known = outputs(&changed.day(None));
     // What a charger gains depends on its figures too.
     [rest, changed].into_iter().all(|truth| {
         let real = gains(truth, given);
@@ -91,11 +124,11 @@ fn carries_on(rest: &Rest, changed: &Rest, orders: &Orders, given: &First, unuse
             Cheap::for_result(&day, schedule)
                 .after(&day, unused, it)
                 .is_some()
-        }) || dispatcher::verify(&day, evidence, &schedule.setpoints).is_ok()
+        }) || outputs(&day).is_some()
     })
 }
 
-fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
+fn verify_on(rest: &Rest, mut orders: Orders, pause: Pause) -> Outcome {
     let (case, day) = (&rest.case, rest.day(None));
     let schedule = orders.schedule.as_mut().expect("it was delivered");
     let (evidence, setpoints) = (&schedule.evidence, &schedule.setpoints);
@@ -108,7 +141,7 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
 
     let promise = Promise::new(&day, schedule);
     let exchange = promise.exchange;
-    let failed = |failure: &Failure| {
+    let describe = |failure: &Failure| {
         let (time, shortfall) = (day.time(failure.period), failure.shortfall_mw);
         let mut detail = match shortfall > 0.0 {
             true => format!("{failure} (from {time}, {shortfall:.3} MW short)"),
@@ -117,17 +150,34 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
         if !case.idle.is_empty() {
             detail += ", with a battery idle since its charge is unknown";
         }
-        Rejection::new(Verdict::Failed, detail)
+        detail
+    };
+    // A search is local, so a schedule has failed only if a bound proves that. A fallback has no later
+    // periods, and its search gives the nearest safe exchange.
+    let reject = |found: &Failure| {
+        let proved = evidence.as_ref().map_or(Some(found.clone()), |evidence| {
+            let now = rest.day(Some(&Gains::default()));
+            let left = 1.0 - rest.passed.unwrap_or(0.0);
+            summariser::refute((&now, left), evidence, setpoints, found.period)
+        });
+        match proved {
+            // The search can name the limit.
+            Some(it) if it.period == found.period && found.shortfall_mw > 0.0 => {
+                Rejection::new(Verdict::Failed, describe(found))
+            }
+            Some(it) => Rejection::new(Verdict::Failed, describe(&it)),
+            None => Rejection::given_up(&describe(found)),
+        }
     };
     let (first, later) = match evidence {
         None => (promise.hold(None), Vec::new()),
         Some(evidence) => {
-            let carried = dispatcher::verify_again(&day, evidence, setpoints, &rest.memory);
+            let carried = dispatcher::verify_again(&day, evidence, setpoints, &rest.memory, pause);
             let (blend, cheap) = (blend_of(&carried), Cheap::for_result(&day, schedule));
             let known = carried.outputs;
             match (blend, carried.failure) {
                 (Some(blend), None) => {
-                    let in_time = |first| in_time(rest, evidence, setpoints, first);
+                    let in_time = |first| in_time(rest, (evidence, setpoints), first, pause);
                     let with_later = |first: Result<First, Unheld>| {
                         let later =
                             (first.as_ref().ok()).and_then(|it| cheap.after(&day, it, &known));
@@ -156,14 +206,17 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
                     }
                 }
                 (_, Some(failure)) if evidence.is_intact() => {
-                    let mut rejection = failed(&failure);
-                    if carried.gave_up {
-                        let detail = &rejection.verification.detail;
-                        rejection = Rejection::unverifiable(format!("{GAVE_UP}: {detail}"));
-                    }
-                    schedule.duty = Duty::Watch;
+                    let rejection = reject(&failure);
+                    let has_failed = rejection.verification.verdict == Verdict::Failed;
+                    schedule.duty = if has_failed {
+                        Duty::Watch
+                    } else {
+                        Duty::Approach
+                    };
+                    // A search that was cut short says nothing of the first period.
+                    let is_sure = failure.period > 0 || pause().is_continue();
                     let found = Found::failed(None, Some(failure));
-                    let needs_none = breach_on_plan(&day).is_none();
+                    let needs_none = has_failed && is_sure && breach_on_plan(&day).is_none();
                     let decision = needs_none.then(|| Decision::new(&orders, case.clone(), found));
                     return (Some((orders, decision)), Some(rejection));
                 }
@@ -186,7 +239,7 @@ fn verify_on(rest: &Rest, mut orders: Orders) -> Outcome {
             mut failure,
             safest,
         }) => {
-            let mut rejection = failed(&failure);
+            let mut rejection = reject(&failure);
             let safe = safest.as_ref().filter(|it| it.grade == Grade::Safest);
             let nearest = safe.filter(|_| evidence.is_none());
             rejection.verification.nearest_safe = nearest.map(|it| [it.made.re, it.made.im]);
@@ -229,17 +282,17 @@ fn cheapest(
 /// periods must still be carried.
 fn in_time(
     rest: &Rest,
-    evidence: &Evidence,
-    setpoints: &[Vec<f64>],
+    (evidence, setpoints): (&Evidence, &[Vec<f64>]),
     first: First,
+    pause: Pause,
 ) -> Result<First, Unheld> {
     if rest.passed.is_none() {
         return Ok(first);
     }
     let gains = gain::of_outputs(&rest.case.day, &first.dispatch.middle);
-    match dispatcher::verify(&rest.day(Some(&gains)), evidence, setpoints) {
-        Ok(_) => Ok(first),
-        Err(failure) => Err(Unheld {
+    match dispatcher::verify_within(&rest.day(Some(&gains)), evidence, setpoints, pause).failure {
+        None => Ok(first),
+        Some(failure) => Err(Unheld {
             failure: failure.into(),
             safest: Some(first.unscheduled()),
         }),

@@ -1,7 +1,7 @@
 //! A series that is verified with a memory of the last one gets the verdict that it would get with none,
 //! and outputs that are as cheap.
 
-use dispatcher::{Memory, Request, complete, verify_again, verify_while};
+use dispatcher::{Memory, NO_PAUSE, Request, complete, verify_again, verify_while};
 use grid::Day;
 
 use crate::false_passes::longer_day;
@@ -24,14 +24,14 @@ fn only_the_first_period_and_those_whose_setpoints_have_moved_get_new_blends() {
     let plans = summary.periods.iter().map(|it| it.plan);
     let exchanges = Vec::from_iter(plans.map(|[p, q]| [p + 0.5, q]));
     let mut setpoints = complete(&summary, &exchanges).unwrap();
-    let before = verify_again(&day, &evidence, &setpoints, &memory).outputs;
+    let before = verify_again(&day, &evidence, &setpoints, &memory, NO_PAUSE).outputs;
     assert_eq!(before, verify_while(&day, &evidence, &setpoints).outputs);
 
     // Moves that are each too small to count must not add up.
     for renewed in [vec![0, 5], Vec::from_iter(0..PERIODS)] {
         setpoints.iter_mut().for_each(|it| it[0] += 3e-4);
         setpoints[5][0] += 0.05;
-        let after = verify_again(&day, &evidence, &setpoints, &memory).outputs;
+        let after = verify_again(&day, &evidence, &setpoints, &memory, NO_PAUSE).outputs;
         let changed = (0..PERIODS).filter(|&it| after[it] != before[it]);
         assert_eq!(Vec::from_iter(changed), renewed);
         let exchanges = Vec::from_iter(setpoints.iter().map(|it| [it[0], it[1]]));
@@ -57,12 +57,15 @@ fn no_blend_outlasts_its_forecast_or_the_energy_that_it_needs() {
         (&darker, &proved_darker),
     ] {
         assert_eq!(
-            verify_again(&proved, &evidence, &setpoints, &memory).failure,
+            verify_again(&proved, &evidence, &setpoints, &memory, NO_PAUSE).failure,
             None
         );
         let fresh = verify_while(day, own, &setpoints).failure;
         assert!(fresh.is_some());
-        assert_eq!(verify_again(day, own, &setpoints, &memory).failure, fresh);
+        assert_eq!(
+            verify_again(day, own, &setpoints, &memory, NO_PAUSE).failure,
+            fresh
+        );
     }
 }
 

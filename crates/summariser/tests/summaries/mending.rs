@@ -1,8 +1,10 @@
 //! Schedules that no blend carries after a new forecast, though other outputs do.
 
-use dispatcher::{Carried, complete, verify_while};
+use dispatcher::{Carried, NO_PAUSE, Pause, complete, verify_while, verify_within};
 use grid::Day;
 use grid::testing::newton;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::false_passes::longer_day;
 use crate::judge::full;
@@ -134,20 +136,70 @@ a,2,battery,1,0.5,0.5,0.02,{}\nb,3,battery,0.6,0.2,0.2,0.02,{}",
     assert!(carried > 10 && missed.is_empty(), "{carried} {missed:?}");
 }
 
-/// The battery beside the works would have to charge in more periods than come before its peak.
+/// The period that is proved to have no outputs, and the one at which the search stops.
+fn verdicts(before: &Day, after: &Day, less: f64, pause: Pause) -> [Option<usize>; 2] {
+    let (summary, evidence) = full(before).unwrap().into_parts();
+    let plan = summary
+        .periods
+        .iter()
+        .map(|it| [it.plan[0] - less, it.plan[1]]);
+    let setpoints = complete(&summary, &Vec::from_iter(plan)).unwrap();
+    let found = verify_within(after, &evidence, &setpoints, pause).failure;
+    let suspect = found.as_ref().map_or(0, |it| it.period);
+    let proved = flexgate_summariser::refute((after, 1.0), &evidence, &setpoints, suspect);
+    [proved, found].map(|it| it.map(|it| it.period))
+}
+
 #[test]
-fn a_search_that_has_not_tried_everything_says_so() {
+fn a_search_that_is_cut_short_proves_nothing_and_never_spares_the_blends() {
     let devices = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,profile\nworks,2,load,1,0,,,rise
 near,2,battery,1.5,0.1,2,0,\nfar,3,battery,2,0.3,20,0.5,";
-    for (lead, gave_up) in [(4, false), (60, false), (100, true)] {
-        let [before, after] = [1.0, 2.6].map(|peak| {
-            let rises = [vec![1.98; lead], vec![peak; 3]].concat();
-            longer_day("", &LINES, devices, &rises)
-        });
-        let carried = follow(&before, &after, 0.0, 1.0);
-        assert_eq!(
-            (carried.failure.is_some(), carried.gave_up),
-            (true, gave_up)
-        );
+    let [before, after] = [1.0, 2.7]
+        .map(|peak| longer_day("", &LINES, devices, &[vec![1.0; 5], vec![peak; 3]].concat()));
+    let stop: Pause = &|| std::ops::ControlFlow::Break(());
+    assert_eq!(verdicts(&before, &before, 0.0, stop), [None, None]);
+    assert_eq!(verdicts(&before, &after, 0.0, NO_PAUSE), [None, None]);
+    assert_eq!(verdicts(&before, &after, 0.0, stop), [None, Some(5)]);
+}
+
+#[test]
+fn a_lack_of_power_of_energy_or_of_room_on_a_line_is_proved() {
+    let devices = "id,bus,kind,p_mw,q_mvar,e_mwh,soc,profile\nworks,2,load,1,0,,,rise
+near,2,battery,0.5,0.1,1,0.5,\nfar,3,battery,4,0.3,1,0.5,";
+    let day = |rises: [f64; 6]| longer_day("", &LINES, devices, &rises);
+    for (rises, period) in [
+        ([1.0, 1.0, 9.0, 1.0, 1.0, 1.0], 2),
+        ([1.0, 2.7, 1.0, 1.0, 1.0, 1.0], 1),
+        ([1.9; 6], 4),
+    ] {
+        let [proved, _] = verdicts(&day([1.0; 6]), &day(rises), 0.0, NO_PAUSE);
+        assert_eq!(proved, Some(period), "{rises:?}");
     }
+}
+
+#[test]
+fn no_series_that_outputs_carry_is_refuted() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut counts = [0; 2];
+    for _ in 0..60 {
+        let [soc, response] = [(); 2].map(|()| random.random_range(0.0..1.0));
+        let devices = format!(
+            "id,bus,kind,p_mw,q_mvar,e_mwh,soc,efficiency,profile,const_z_p
+works,2,load,1,0.2,,,,rise,{response}\nroofs,3,solar,0.4,0.1,,,,,\ncars,3,charger,0.3,,0.2,,,,
+near,2,battery,0.6,0.1,0.5,{soc},0.9,,\nfar,3,battery,1,0.3,1,0.4,0.95,,"
+        );
+        let error = [0.0, 0.05][random.random_range(0..2)];
+        let settings = format!("forecast_error = {{ load = {error}, solar = {error} }}");
+        let spread = [0.05, 0.5, 1.5][random.random_range(0..3)];
+        let rises = [(); 6].map(|()| 0.8 + spread * random.random_range(-0.4..1.0));
+        let [before, after] =
+            [[0.8; 6], rises].map(|it| longer_day(&settings, &LINES, &devices, &it));
+        let [proved, found] = verdicts(&before, &after, random.random_range(-0.3..0.5), NO_PAUSE);
+        assert!(
+            proved.is_none() || found.is_some() && found <= proved,
+            "{devices} {rises:?}"
+        );
+        counts[usize::from(proved.is_some())] += 1;
+    }
+    assert!(counts.iter().all(|it| *it >= 5), "{counts:?}");
 }

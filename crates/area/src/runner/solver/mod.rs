@@ -1,5 +1,6 @@
 //! Runs the summariser on a thread that can be abandoned, and that yields to more urgent work.
 
+mod allowance;
 mod cover;
 mod effort;
 mod leisure;
@@ -26,6 +27,7 @@ use station::{Config, inputs};
 use summariser::{Error, Run, Settings, WarmStart};
 use tokio::sync::oneshot;
 
+pub use allowance::Allowance;
 use cover::Cover;
 use effort::Effort;
 use notebook::Notebook;
@@ -61,6 +63,8 @@ pub struct Solver {
     pub pages: PathBuf,
     pub board: Board,
     pub packs: Pages,
+    /// A small area's, for a verification.
+    pub allowance: Mutex<Allowance>,
     /// The periods that its full summaries have set out to prove, by cause.
     pub proved: Family<[(&'static str, &'static str); 1], Counter>,
     /// The last coarse summary's, which keeps its pages while its proof is on the way to the disk.
@@ -99,6 +103,7 @@ impl Solver {
             },
             has_threads,
             packs: Pages::new(&config.state),
+            allowance: Allowance::USUAL.into(),
             proved: Family::default(),
             coarse: Mutex::default(),
             cover: Mutex::default(),

@@ -2,6 +2,7 @@
 
 use super::plant::Plant;
 use super::*;
+use crate::runner::solver::Allowance;
 
 fn shortfall(plant: &Plant) -> Option<f64> {
     let alarm = plant.rig.guard()?;
@@ -95,7 +96,7 @@ async fn a_failure_that_an_earlier_process_reported_still_gets_its_safest_output
     let station = &plant.rig.station;
     plant
         .rig
-        .drive(station.make_do(&plant.registry, failed))
+        .drive(station.make_do(&plant.registry, failed, false))
         .await;
     assert_eq!(shortfall(&plant), None);
     assert!(plant.loading(0, false) < 1.0 && !plant.is_scheduled(0));
@@ -110,4 +111,36 @@ async fn a_period_with_no_schedule_has_an_alarm_while_the_plans_break_a_limit() 
         set_load(&mut plant, 0, load);
         assert_eq!(plant.rig.guard().is_some(), has_alarm);
     }
+}
+
+/// Between a summary and its schedule, period 2's load rises and battery `b` is found empty.
+async fn after_a_storm(load_mw: f64, sure: Duration) -> (Plant, Verdict) {
+    let mut plant = Plant::new([1.5, 1.5], [0.0; 2]);
+    let at_most = Duration::ZERO;
+    *lock(&plant.rig.station.solver.allowance) = Allowance { sure, at_most };
+    let schedule = plant.summary(0.5).await;
+    set_load(&mut plant, 2, load_mw);
+    plant.wait(Duration::from_secs(1));
+    plant.mwh[1] = 0.0;
+    plant.read();
+    let verdict = plant.receive(schedule).await;
+    (plant, verdict)
+}
+
+#[tokio::test]
+async fn a_spent_allowance_is_no_failure_and_the_first_period_still_gets_its_outputs() {
+    let (_, verdict) = after_a_storm(2.9, Duration::from_hours(1)).await;
+    assert_eq!(verdict, Verdict::Passed);
+    let (mut plant, verdict) = after_a_storm(2.9, Duration::ZERO).await;
+    assert_eq!(verdict, Verdict::Unverifiable);
+    for _ in 0..2 {
+        let given = plant.told(0, "a") + plant.told(0, "b");
+        assert!(
+            (given - 0.5).abs() < 0.01 && !plant.is_scheduled(0),
+            "{given}"
+        );
+        assert_eq!(shortfall(&plant), None);
+        plant.restart();
+    }
+    assert_eq!(after_a_storm(6.0, Duration::ZERO).await.1, Verdict::Failed);
 }
