@@ -1,6 +1,6 @@
 //! What the grid has been told of how far the first period's exchange may miss. It keeps room for no more.
 
-use grid::{Complex, Day, Period};
+use grid::{Complex, Day, Kind, Period};
 use serde::{Deserialize, Serialize};
 use summary::Miss;
 
@@ -8,6 +8,8 @@ use crate::ALLOWED_MISS;
 
 /// The scheduler keeps this share more room than an area declares.
 const SPARE: f64 = 0.1;
+/// Losses add less than this to what loads swing by.
+const WITH_LOSSES: f64 = 1.2;
 
 /// For P and then Q, the way down and the way up, in MVA.
 pub type Ways = [[f64; 2]; 2];
@@ -43,6 +45,26 @@ fn given_mva(day: &Day, figures: &Period) -> f64 {
     all.into_iter().flatten().sum::<f64>() * day.network.base_mva
 }
 
+/// How far the loads' P swings across the band, in MW, beyond what the batteries can undo. It is 0 with no charger.
+///
+/// A charger that followed the voltage would grow unsure of its state, and may never be read. So the grid is told of that swing.
+pub fn swing_left_by_chargers(day: &Day, figures: &Period) -> f64 {
+    let leeways = |kind| {
+        let own = (day.stores.iter()).filter(move |it| day.devices[it.device].kind == kind);
+        own.map(|it| (figures.p_max[it.device] - figures.p_min[it.device]) / 2.0)
+    };
+    if leeways(Kind::Charger).next().is_none() {
+        return 0.0;
+    }
+    let slopes = figures.responses.iter().map(|it| {
+        let bus = &day.network.buses[it.bus];
+        let at = |voltage: f64| (it.per_voltage + it.per_square * 2.0 * voltage).re.abs();
+        at(bus.v_min).max(at(bus.v_max))
+    });
+    let swing = WITH_LOSSES * slopes.sum::<f64>() * (day.band[1] - day.band[0]) / 2.0;
+    (swing - leeways(Kind::Battery).sum::<f64>()).max(0.0) * day.network.base_mva
+}
+
 impl Claim {
     /// That of a summary whose `first` period was proved for this day.
     pub(crate) fn new(day: &Day, first: &summary::Period) -> Self {
@@ -54,12 +76,13 @@ impl Claim {
         }
     }
 
-    /// An area on fallback has declared its whole errors, so only the spare room is left for the band.
+    /// An area on fallback has declared its whole errors and what its chargers leave, so only the spare room is left for the rest of the band's swing.
     pub fn of_fallback(day: &Day) -> Self {
         let first = day.period(0);
         let errors: f64 = first.uncertainty.iter().chain(&first.shortfall).sum();
         Self {
-            tolerance_mva: SPARE * errors * day.network.base_mva,
+            tolerance_mva: SPARE * errors * day.network.base_mva
+                + swing_left_by_chargers(day, &first),
             ..Self::default()
         }
     }

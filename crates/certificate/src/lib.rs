@@ -36,7 +36,7 @@ pub use checker::{
     Checker, Draft, FREE_NUDGE_MVA, KnownPlans, Planned, ProvenPeriod, ProvenTriangulation,
     Receipt, Stage, least_use,
 };
-pub use claim::{Claim, Reach, Ways};
+pub use claim::{Claim, Reach, Ways, swing_left_by_chargers};
 pub use decoder::Decoder;
 pub use devices::{Devices, Spent, follow_curves, lawful};
 pub use energy::{

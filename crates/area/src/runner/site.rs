@@ -561,7 +561,8 @@ impl Site for StationRunner {
     }
 
     fn drift_mva(&self, case: &Case) -> Option<f64> {
-        Some(station::state::drift_mva(&case.day))
+        let swing = certificate::swing_left_by_chargers(&case.day, &case.day.period(0));
+        Some(station::state::drift_mva(&case.day) + swing)
     }
 
     fn fallback_refused(&self, cause: Option<String>) {

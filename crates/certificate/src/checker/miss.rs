@@ -4,14 +4,17 @@ use grid::Day;
 use summary::Miss;
 
 use super::ProvenTriangulation;
-use crate::Ways;
+use crate::{Ways, swing_left_by_chargers};
 
 /// Figures are multiples of this, in MVA, so that they pack into few bits.
 const STEP_MVA: f64 = 1.0 / 4096.0;
 
-/// `None` for an area that states no error, and has no such curve.
+/// `None` for an area that states no error, and has no such curve or swing.
 pub(super) fn miss(day: &Day, proven: &ProvenTriangulation) -> Option<Miss> {
     let (error, bend) = (day.forecast_error, day.band_bend(&proven.figures));
+    let swing = Some(swing_left_by_chargers(day, &proven.figures)).filter(|it| *it > 0.0);
+    let [p, q] = bend.unwrap_or_default();
+    let bend = swing.map(|it| [p + it, q]).or(bend);
     let misses = match error == Default::default() {
         true => bend.map(|_| Ways::default())?,
         false => proven.misses,

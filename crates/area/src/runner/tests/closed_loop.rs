@@ -250,3 +250,27 @@ async fn energy_that_a_store_keeps_back_is_paid_once() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_charger_leaves_the_swing_to_the_grid_which_is_told_of_it() {
+    let mut plant = live("mill,2,load,1,0,,,,mill,", |_| "1,0,0.5".into());
+    let devices = "id,bus,kind,p_mw,q_mvar,e_mwh,profile,const_z_p
+mill,2,load,1,0,,mill,1\ncars,2,charger,0.4,,0.4,west,\nroof,2,solar,0.001,0.5,,sun,";
+    plant.rig.put("devices.csv", devices);
+    let summary = summariser::summarise(
+        &plant.study().day,
+        &Default::default(),
+        &mut Default::default(),
+        &(),
+    );
+    // The mill draws 2.01% more at the top of the band.
+    let miss = summary.unwrap().summary().periods[0].miss.unwrap();
+    assert!(
+        miss.p_mw.iter().all(|it| (0.0201..0.03).contains(it)),
+        "{miss:?}"
+    );
+    assert!(plant.rig.station.drift_mva(&plant.study()).unwrap() > 0.0201);
+    plant.pass_fallback(1.2).await;
+    pass_gate(&mut plant, Complex::ZERO).await;
+    assert!(plant.study().conditions.spreads.is_empty());
+}
