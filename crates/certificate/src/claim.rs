@@ -90,9 +90,8 @@ impl Claim {
     /// How far outputs with this `reach` may take the exchange beyond what is claimed round `setpoint`.
     pub fn excess_mva(&self, day: &Day, setpoint: Complex, reach: &Reach) -> f64 {
         let most = self.tolerance_mva + ALLOWED_MISS;
-        // Only a forecast that has moved within its errors takes outputs further off, and `miss` has that.
-        let off = Some(reach.made - setpoint).filter(|it| it.norm() <= most);
-        let off = off.unwrap_or_default();
+        // A forecast that has moved may take outputs off their setpoint, and may then err as much again.
+        let off = reach.made - setpoint;
         // Nothing undoes the larger errors of a forecast that has risen.
         let (errors, grown, most) = match self.given_mva {
             Some(then) => {

@@ -103,3 +103,19 @@ async fn a_fallback_that_no_dispatch_can_carry_says_how_far_short_it_is() {
     let detail = rejection.unwrap().verification.detail;
     assert!(detail.contains(", 1.2"), "{detail}");
 }
+
+#[tokio::test]
+async fn a_move_that_nothing_makes_up_for_counts_against_the_claim() {
+    for (load, has_warning) in [(1.0, false), (1.04, true)] {
+        let mut plant = Plant::new([1.0; 2], [0.05, 0.0]);
+        plant.rig.put("outages.csv", "id\na\nb");
+        let schedule = plant.summary(1.0).await;
+        plant.load.insert(0, load);
+        plant.forecast(-1);
+        assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+        plant.rig.guard();
+        let warnings = plant.rig.status().warnings;
+        assert!(plant.is_scheduled(0));
+        assert_eq!(warnings.contains_key("miss"), has_warning, "{warnings:?}");
+    }
+}
