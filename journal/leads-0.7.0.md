@@ -21,8 +21,7 @@ All those whose accounts say "No release has it", and the pacing of edited sched
 
 | part | lead |
 | --- | --- |
-| Outputs | `Claim::excess_mva` ignores an offset beyond the tolerance, so a foreseen move and a fresh error together may pass `miss` |
-| | `book_held` may not undo its entry when outputs are withdrawn before their period. Held energy doesn't move with a battery across a tie |
+| Outputs | Held energy doesn't move with a battery across a tie |
 | | A gateway with a dead link holds the exchange, while the meter's check expects the outputs |
 | | A proof of 0.6.0 for a droop through 1 pu has been checked only by the pinned areas |
 | Points | A routine repeat of `outages.csv` may end a point's lapse for good. A second link's stale state may overwrite a later trip |

@@ -5,10 +5,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use grid::{Conditions, Day, Store};
+use grid::{Conditions, Day, PERIOD};
 use jiff::Timestamp;
 
 use super::Entry;
+use super::gain::SAME_MWH;
 
 /// The periods that have orders are fewer.
 const KEPT_PERIODS: usize = 8;
@@ -28,29 +29,60 @@ impl Held {
         last.map(|it| HeldEnergies::clone(it.1)).unwrap_or_default()
     }
 
-    /// What to note if the stores `gain` so many MWh in the day's first period, unless that is no news.
+    /// What to note once the batteries' gains in the period from `start` have changed, from the first of their
+    /// `gains` to the second, in MWh. It is worked out afresh for those that its `day` has.
     pub fn after(
         &self,
-        day: &Day,
-        conditions: &Conditions,
-        gain: impl Fn(&str) -> f64,
-    ) -> Option<Entry> {
-        let (before, base) = (self.at(day.start), day.network.base_mva);
-        // A battery that is off keeps what it has.
-        let mut all = before.clone();
-        let has_plan = |it: &&Store| day.devices[it.device].may_hold_back();
-        for store in day.stores.iter().filter(has_plan) {
-            let id = &day.devices[store.device].id;
-            let spread = conditions.spreads.get(id).unwrap_or(&[0.0; 2]);
-            let held = store.held_if_idle(spread.map(|it| it / base)) * base + gain(id);
-            let last = before.get(id).copied().unwrap_or_default();
-            if (held - last).abs() > LEAST_MWH {
-                all.insert(id.clone(), held);
+        start: Timestamp,
+        day: Option<(&Day, &Conditions)>,
+        gains: &BTreeMap<String, [f64; 2]>,
+    ) -> Vec<Entry> {
+        let (before, noted) = (self.at(start), self.at(start + PERIOD));
+        let of = |all: &HeldEnergies, id: &str| all.get(id).copied().unwrap_or_default();
+        // A battery that is off, or whose outputs went with its input, differs only by what it gains.
+        let moved = |(id, [then, now]): (&String, &[f64; 2])| (id.clone(), now - then);
+        let mut moves = HeldEnergies::from_iter(gains.iter().map(moved));
+        if let Some((day, conditions)) = day {
+            let base = day.network.base_mva;
+            for store in &day.stores {
+                let id = &day.devices[store.device].id;
+                let Some([_, gain]) = gains
+                    .get(id)
+                    .filter(|_| day.devices[store.device].may_hold_back())
+                else {
+                    continue;
+                };
+                let spread = conditions.spreads.get(id).unwrap_or(&[0.0; 2]);
+                let held = store.held_if_idle(spread.map(|it| it / base)) * base + gain;
+                let last = of(&before, id);
+                let held = if (held - last).abs() > LEAST_MWH {
+                    held
+                } else {
+                    last
+                };
+                moves.insert(id.clone(), held - of(&noted, id));
             }
         }
-        all.retain(|_, it| it.abs() > LEAST_MWH);
-        let noted = self.0.get(&day.start).map_or(&before, |it| it);
-        (all != *noted).then(|| Entry::Held(day.start, all.into()))
+        moves.retain(|_, it| it.abs() > SAME_MWH);
+        // Later periods that have outputs already start from this one's end.
+        let later = self
+            .0
+            .range(start + PERIOD..)
+            .map(|it| (*it.0, HeldEnergies::clone(it.1)));
+        let entry = |(start, mut all): (Timestamp, HeldEnergies)| {
+            for (id, by) in &moves {
+                *all.entry(id.clone()).or_default() += by;
+            }
+            all.retain(|_, it| it.abs() > LEAST_MWH);
+            Entry::Held(start, all.into())
+        };
+        let all = [(start, noted)].into_iter().chain(later);
+        all.filter(|_| !moves.is_empty()).map(entry).collect()
+    }
+
+    /// Of the batteries that it has counted any for.
+    pub fn ids(&self) -> impl Iterator<Item = &String> {
+        self.0.values().flat_map(|it| it.keys())
     }
 
     pub fn set(&mut self, start: Timestamp, all: Arc<HeldEnergies>) {

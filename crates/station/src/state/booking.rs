@@ -1,5 +1,6 @@
 //! Books what the output files really have, and the time in which nobody knows what they had.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -300,24 +301,45 @@ impl State {
         let from = time.max(start);
         let is_news = !self.record.account.has(start, from, &gains);
         if is_news {
+            let before = self.planners_gains(start);
             self.note(Entry::Booked { start, from, gains });
-            self.book_held(start);
+            self.book_held(start, before);
             self.change();
         }
         is_news
     }
 
-    /// Notes what a period's outputs keep in the batteries, beyond their plans.
-    fn book_held(&mut self, start: Timestamp) -> Option<()> {
-        let mut executions = self.steering.current().iter();
-        let execution = executions.find(|it| it.orders.start == start)?;
-        let (decision, record) = (execution.decision.as_ref()?, &self.record);
-        (decision.first.is_some() || record.told.contains_key(&start)).then_some(())?;
-        let case = decision.case.as_ref().or(execution.case.as_ref())?;
-        let gain = |id: &str| record.account.gain_in(start, id);
-        let entry = record.held.after(&case.day, &case.conditions, gain)?;
-        self.note(entry);
-        Some(())
+    /// What each battery with a plan of its own gains in a period, in MWh.
+    fn planners_gains(&self, start: Timestamp) -> BTreeMap<String, f64> {
+        let devices = self
+            .revision
+            .value
+            .iter()
+            .flat_map(|it| it.area.devices.iter());
+        let planners = devices.filter(|it| it.kind == Kind::Battery && it.power.re != 0.0);
+        let ids = planners.map(|it| &it.id).chain(self.record.held.ids());
+        ids.map(|id| (id.clone(), self.record.account.gain_in(start, id)))
+            .collect()
+    }
+
+    /// Notes what a period's outputs keep in the batteries, beyond their plans. They were to gain `before`.
+    fn book_held(&mut self, start: Timestamp, before: BTreeMap<String, f64>) {
+        let (mut executions, record) = (self.steering.current().iter(), &self.record);
+        let execution = executions.find(|it| it.orders.start == start);
+        let case = execution.and_then(|execution| {
+            let decision = execution.decision.as_ref()?;
+            (decision.first.is_some() || record.told.contains_key(&start)).then_some(())?;
+            decision.case.as_ref().or(execution.case.as_ref())
+        });
+        let with_new = |(id, then): (String, f64)| {
+            let now = record.account.gain_in(start, &id);
+            (id, [then, now])
+        };
+        let gains = before.into_iter().map(with_new).collect();
+        let day = case.map(|it| (&*it.day, &*it.conditions));
+        for entry in record.held.after(start, day, &gains) {
+            self.note(entry);
+        }
     }
 
     /// Sums up what no period from `start` on can have a reading from.

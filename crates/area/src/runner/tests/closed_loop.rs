@@ -274,3 +274,39 @@ mill,2,load,1,0,,mill,1\ncars,2,charger,0.4,,0.4,west,\nroof,2,solar,0.001,0.5,,
     pass_gate(&mut plant, Complex::ZERO).await;
     assert!(plant.study().conditions.spreads.is_empty());
 }
+
+/// The battery plans 0.2 MW, and is told to take as much instead, in two periods.
+#[tokio::test]
+async fn outputs_that_are_withdrawn_keep_back_only_what_the_plan_would_have_given() {
+    for (file, text) in [
+        ("switching.csv", "branch,closed\n1,maybe"),
+        ("outages.csv", "id\na"),
+    ] {
+        let devices = format!(
+            "mill,2,load,1,0,,,,mill,\na,2,battery,0.4,0.3,{CAPACITY},0.5,0.9,west,
+            b,3,battery,0,0,{CAPACITY},0.5,0.9,,"
+        );
+        let mut plant = live(&devices, |_| "1,0,0.5".into());
+        let held = |plant: &Plant| {
+            let record = plant.rig.station.step(|it| it.record());
+            record.held.at(at(2, 0.0))["a"]
+        };
+        for _ in 0..2 {
+            pass_gate(&mut plant, 0.4.into()).await;
+        }
+        let (idle, charged) = (0.1 / 0.9, 0.1 * 0.9);
+        assert!(
+            (held(&plant) - idle - charged).abs() < 2e-3,
+            "{}",
+            held(&plant)
+        );
+        plant.rig.put(file, text);
+        plant.wait(Duration::from_secs(5));
+        assert_eq!(plant.told(0, "a"), 0.0);
+        assert!(
+            (held(&plant) - idle).abs() < 2e-3,
+            "{file}: {}",
+            held(&plant)
+        );
+    }
+}
