@@ -165,6 +165,13 @@ fn verify_on(rest: &Rest, mut orders: Orders, pause: Pause) -> Outcome {
             Some(it) if it.period == found.period && found.shortfall_mw > 0.0 => {
                 Rejection::new(Verdict::Failed, describe(found))
             }
+            Some(it) if found.shortfall_mw > 0.0 => {
+                let stop = format!(
+                    "the search stopped in period {}, at {}",
+                    found.period, found.limit
+                );
+                Rejection::new(Verdict::Failed, format!("{}; {stop}", describe(&it)))
+            }
             Some(it) => Rejection::new(Verdict::Failed, describe(&it)),
             None => Rejection::given_up(&describe(found)),
         }
