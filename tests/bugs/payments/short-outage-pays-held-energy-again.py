@@ -51,7 +51,10 @@ def check():
     paid = sum(float(it["payment"] or 0) for it in lines)
     if paid < 0.5 * HELD * PRICE:
         raise Stuck(f"the area was paid only {paid:.2f}")
-    return paid < 1.1 * HELD * PRICE, f"it was paid for {paid / PRICE:.3f} MWh, and kept back {HELD}"
+    return (
+        paid < 1.1 * HELD * PRICE,
+        f"it was paid for {paid / PRICE:.3f} MWh, and kept back {HELD}",
+    )
 
 
 main(check)
