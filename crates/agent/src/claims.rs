@@ -58,8 +58,14 @@ pub async fn claim(
                         Err(error) => return Err(error),
                         Ok(_) if has_moved(area, client, site).await? => break,
                         Ok(session) => {
-                            site.take_over(session.incarnation(), start.token).await;
-                            return Ok((session, claim.keeps.is_some()));
+                            let (first, known) = (session.incarnation(), site.last_writer().await);
+                            let (session, token) =
+                                match climb(client, disk, (session, start.token), known).await {
+                                    Err(error) if error.rule() == Some(Rule::Incarnation) => break,
+                                    outcome => outcome?,
+                                };
+                            site.take_over(session.incarnation(), token).await;
+                            return Ok((session, claim.keeps.is_some() && first > known));
                         }
                     }
                 }
@@ -82,6 +88,30 @@ pub async fn claim(
             _ = timeout_at(next, site.given_way()).await;
         }
     }
+}
+
+/// Starts again until it is above the `known` incarnation, since control systems follow the highest that
+/// they have seen. Only a registry that has lost starts gives a lower one.
+async fn climb(
+    client: &Client,
+    disk: &Arc<dyn Disk>,
+    (mut session, mut token): (Session, u64),
+    known: u64,
+) -> Result<(Session, u64), Error> {
+    if session.incarnation() <= known {
+        tracing::warn!("the registry has lost the starts up to incarnation {known}");
+    }
+    while session.incarnation() <= known {
+        let claim = Claim {
+            start: session.next_start(),
+            succeeds: vec![token],
+            keeps: None,
+        };
+        remember(disk, &claim.start).await;
+        session = persist(|| client.claim(&claim)).await?;
+        token = claim.start.token;
+    }
+    Ok((session, token))
 }
 
 /// The area may have left this machine while the claim was on its way. From now on it can't.

@@ -223,6 +223,11 @@ pub trait Site: Send + Sync {
         async { Ok(tokens) }
     }
 
+    /// The highest incarnation under which any copy is known to have run the area.
+    fn last_writer(self: &Arc<Self>) -> impl Future<Output = u64> + Send {
+        async { 0 }
+    }
+
     /// In a pool, whether the last [`Site::hear_inputs`] lets this machine run the area.
     fn is_at_home(&self) -> Option<bool> {
         None

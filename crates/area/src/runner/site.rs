@@ -258,6 +258,11 @@ impl Site for StationRunner {
         }
     }
 
+    async fn last_writer(self: &Arc<Self>) -> u64 {
+        let theirs = self.pair.as_ref().map_or(0, |it| it.others_writer());
+        self.ask(State::last_writer).await.max(theirs)
+    }
+
     fn is_at_home(&self) -> Option<bool> {
         self.pool_place().map(|it| it.may_claim())
     }

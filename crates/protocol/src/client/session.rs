@@ -108,6 +108,15 @@ impl Session {
         self.incarnation
     }
 
+    /// A start, with a new token, of the incarnation after this one.
+    pub fn next_start(&self) -> Start {
+        Start {
+            area: self.area.clone(),
+            previous: self.incarnation,
+            token: self.client.replicas.random(),
+        }
+    }
+
     /// Says whether another copy waits to take over.
     pub fn note_rival(&self, is_waiting: bool) {
         self.has_rival.store(is_waiting, Relaxed);

@@ -83,6 +83,11 @@ impl State {
         self.heard.as_ref().map(|it| it.incarnation)
     }
 
+    /// As [`Record::writer`].
+    pub fn last_writer(&self) -> u64 {
+        self.record.writer
+    }
+
     /// Its times count back from `then`.
     pub fn mandate(&self, then: Duration) -> Option<Mandate<Duration>> {
         Some(self.role.mandate?.map(|it| then.saturating_sub(it)))

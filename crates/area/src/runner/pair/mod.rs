@@ -27,7 +27,7 @@ mod sharing;
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -71,6 +71,8 @@ pub struct Pair {
     given: Mutex<Option<(Instant, Vec<u64>)>>,
     /// The summary that it then left to this one.
     pub keeps: Mutex<Option<Digest>>,
+    /// The writer of the other copy's record, when this one last conferred with it.
+    others_writer: AtomicU64,
     /// When this copy last gave way by itself. Two that are both unfit must not take turns fast.
     gave_way_at: Mutex<Option<Instant>>,
     pub was_given_way: Notify,
@@ -132,6 +134,7 @@ impl Pair {
             defers_until: Instant::now().into(),
             given: Mutex::default(),
             keeps: Mutex::default(),
+            others_writer: 0.into(),
             gave_way_at: Mutex::default(),
             was_given_way: Notify::new(),
             looked_at: Mutex::default(),
@@ -252,6 +255,10 @@ impl Pair {
         });
     }
 
+    pub fn others_writer(&self) -> u64 {
+        self.others_writer.load(Relaxed)
+    }
+
     fn freshness(&self) -> Freshness {
         let record = &self.outbox.borrow().0;
         let cycle = record.orders.last().map_or(0, |it| it.cycle);
@@ -304,6 +311,7 @@ impl Pair {
                 (false, false) => Ok(Vec::new()),
             };
         };
+        self.others_writer.store(other.freshness.0, Relaxed);
         let order = other.freshness.cmp(&self.freshness());
         // An input need leave no trace in the record, so a tie doesn't clear a restored disk.
         let is_in_doubt = order.is_eq() && !was_last && !matches!(other.role, Role::Active { .. });
