@@ -165,6 +165,9 @@ impl StationRunner {
             studied: watch::Sender::default(),
             metered: watch::Sender::default(),
         });
+        if station.pool_place().is_some_and(|it| it.is_alone) {
+            station.post.send(Event::Alone);
+        }
         if found.is_upgraded {
             station.announce_upgrade();
         }

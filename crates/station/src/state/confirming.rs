@@ -7,7 +7,7 @@ use crate::inputs::TIE_SWITCHES;
 impl State {
     /// Whether the registry waits for this area to confirm a tie.
     pub(super) fn take_unconfirmed(&mut self, is_awaited: bool) {
-        self.role.may_lack_switches &= is_awaited;
+        self.role.may_lack_switches &= is_awaited && !self.role.is_alone;
         self.withhold(self.role.may_lack_switches);
     }
 

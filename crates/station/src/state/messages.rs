@@ -38,6 +38,8 @@ pub enum Event {
     Unconfirmed(bool),
     /// The other copy has no document of switches that this one lacks.
     NoOtherSwitches,
+    /// Its pool has no other machine, so no other copy will ever say that.
+    Alone,
     /// Those that it was given under 0.5.0, which kept them in its journal.
     OthersSwitches(Vec<Switch>),
     /// Another copy is active, for this cause.

@@ -311,6 +311,7 @@ impl State {
             Event::Viewed(setting) => self.take_view(*setting),
             Event::Unconfirmed(is_awaited) => self.take_unconfirmed(is_awaited),
             Event::NoOtherSwitches => self.take_all_switches(),
+            Event::Alone => self.role.is_alone = true,
             Event::Unheeded(ties) => self.unheeded = Some(ties),
             Event::Voids(voids) => self.steering.voids = voids,
             Event::Time(answers) => self.take_time(&answers),

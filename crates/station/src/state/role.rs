@@ -19,6 +19,8 @@ const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
 pub struct Role {
     /// Whether it is one of two copies.
     pub is_paired: bool,
+    /// Whether its pool has no machine for the other.
+    pub is_alone: bool,
     /// Why another copy of the area is active.
     pub standby: Option<String>,
     /// Whether that one has shipped its record, unless this one has since run the area.

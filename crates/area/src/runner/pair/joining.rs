@@ -77,8 +77,10 @@ impl StationRunner {
         if place.now().homes.is_some_and(|it| it.has(machine)) {
             return Ok(());
         }
-        // An empty copy would seem to say that the old one has no switch.
-        let awaits = self.ask(State::awaits_other_copy).await;
+        // An empty copy would seem to say that the old one has no switch. If none is named, the new one is
+        // all that it can ask, and the pool prefers a machine that has a copy.
+        let has_old = place.now().homes.is_some_and(|it| it.standby.is_some());
+        let awaits = has_old && self.ask(State::awaits_other_copy).await;
         ensure!(!awaits, "it waits for its old standby's switches");
         let _invitation = Invitation(place);
         place.change(|it| it.joining = Some((machine.into(), false)));
