@@ -35,6 +35,8 @@ pub use turns::pass_over;
 
 /// How long the local API runs on after a stop, to tell its subscribers of the withdrawal.
 const LAST_EVENTS: Duration = Duration::from_secs(1);
+/// How soon a copy in a pool tries the registry again, with whatever keys it then has.
+const AFTER_REFUSAL: Duration = Duration::from_secs(2);
 
 /// How many areas a handover moves together. Any of them may need a core for a new summary.
 pub const MOVED_AT_ONCE: usize = 8;
@@ -135,6 +137,17 @@ async fn serve_as(
     )
     .await?;
     let (station, jobs) = StationRunner::new(area, config, around, kept);
+    station.set_detour(member.and_then(|it| it.detour(area)));
+    let run_agent = async {
+        loop {
+            let Err(stop) = agent::run(area, client, disk.clone(), &station, config.coarse).await;
+            let is_refusal = matches!(stop, protocol::Error::Denied(_));
+            if !(is_refusal && station.outlast_refusal(&stop.to_string()).await) {
+                return stop;
+            }
+            tokio::time::sleep(AFTER_REFUSAL).await;
+        }
+    };
     let upload_archive = async {
         if let Some(mut uploader) = uploader {
             let own = Arc::downgrade(&station);
@@ -183,7 +196,7 @@ async fn serve_as(
             tokio::spawn(pool::http::serve(listener, routes));
         }
         tokio::select! {
-            Err(stop) = agent::run(area, client, disk, &station, config.coarse) => Err(stop.into()),
+            stop = run_agent => Err(stop.into()),
             never = station.run(jobs, client) => match never {},
             never = station.probe_outputs() => match never {},
             never = station.release_idle_heap() => match never {},

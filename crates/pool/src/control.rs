@@ -61,6 +61,12 @@ impl Control {
         self.call(request).await.map(drop)
     }
 
+    /// Carries a request of the link between copies to the one on that machine.
+    pub(crate) async fn relay(&self, machine: &str, area: &str, request: Bytes) -> Result<Bytes> {
+        let route = routes::of_machine(machine, &routes::of_copy(area, routes::GATEWAY));
+        self.call(http::post(&route, request)).await
+    }
+
     /// Lets this machine's copy claim the area, though the registry names others.
     pub async fn recover(&self, area: &str) -> Result<()> {
         let request = http::post(&routes::of_copy(area, routes::RECOVER), ());

@@ -12,6 +12,7 @@
 
 mod api;
 mod control;
+mod detour;
 mod folders;
 pub mod http;
 mod key;
@@ -30,6 +31,7 @@ mod speed;
 mod view;
 
 pub use control::Control;
+pub use detour::Detour;
 pub use folders::{CONFIG, areas_in, configs_at};
 pub use lack::{Holding, Lack, Remedy};
 pub use machine::{Membership, Options, Seat, run};

@@ -98,7 +98,7 @@ impl Layout {
     }
 
     /// Spreads the standbys of `active`'s areas over the others, so that its loss costs each a little.
-    /// A machine that has a copy already goes first.
+    /// A machine that has a copy already goes first, or last if its key is refused.
     pub fn standby_for<'a>(
         &self,
         view: &'a View,
@@ -110,7 +110,8 @@ impl Layout {
             let all = self.count(|_, other| other == Some(machine));
             // Machines choose at the same time, and must not all break a draw alike.
             let lot = Digest::of(format!("{active} {machine}").as_bytes());
-            (view.copy(machine, area).is_none(), shared, all, lot)
+            let lacks = (view.is_refused(machine, area), view.copy(machine, area).is_none());
+            (lacks, shared, all, lot)
         };
         let others = view.at_work().filter(|it| *it != active && is_allowed(it));
         others.min_by_key(rank)

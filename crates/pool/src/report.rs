@@ -22,6 +22,8 @@ pub struct Standing {
     pub trouble: Option<String>,
     /// The processor time that a whole new summary takes it, once it has made one.
     pub cost_s: Option<f64>,
+    /// Whether the registry refuses its key, while another copy runs the area.
+    pub is_refused: bool,
     /// Whether the area has no more need of this copy.
     pub has_left: bool,
 }

@@ -23,7 +23,7 @@ pub const HAND_OVER: &str = "/pool/hand-over";
 /// Fails until the copy on the machine that the body names has all that this one holds.
 pub const PASS_ON: &str = "/pool/pass-on";
 pub const RECOVER: &str = "/pool/recover";
-/// Carries a gateway's request.
+/// Carries a gateway's request, or that of a copy which has no link to this one.
 pub const GATEWAY: &str = "/pool/gateway";
 /// Gives its [`Model`].
 pub const MODEL: &str = "/pool/model";
@@ -50,6 +50,8 @@ pub struct Model {
 pub(crate) const REPORT: &str = "/report";
 /// Takes a parcel for the area after the slash.
 pub(crate) const PARCEL: &str = "/parcel";
+/// Takes the keys of the area after the slash, for a standby whose own are refused.
+pub(crate) const KEYS: &str = "/keys";
 /// Streams the outputs of all its copies.
 pub(crate) const EVENTS: &str = "/outputs";
 /// Its [`crate::View`].
@@ -76,6 +78,7 @@ pub fn of_copy(area: &str, route: &str) -> String {
     )
 }
 
-pub(crate) fn of_parcel(area: &str) -> String {
-    format!("{PARCEL}/{}", utf8_percent_encode(area, NON_ALPHANUMERIC))
+/// For [`PARCEL`] and [`KEYS`].
+pub(crate) fn of_area(route: &str, area: &str) -> String {
+    format!("{route}/{}", utf8_percent_encode(area, NON_ALPHANUMERIC))
 }

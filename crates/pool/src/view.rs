@@ -120,6 +120,12 @@ impl View {
             && self.running(area).is_some_and(|it| it.1.is_in_step)
     }
 
+    /// As [`Standing::is_refused`], of that machine's copy.
+    pub fn is_refused(&self, machine: &str, area: &str) -> bool {
+        let standing = self.copy(machine, area).and_then(|it| it.standing.as_ref());
+        self.is_up(machine) && standing.is_some_and(|it| it.is_refused)
+    }
+
     /// The machines that are up and may take a document, the best first.
     pub fn inlets(&self, area: &str) -> Vec<String> {
         let (active, homes) = (self.active(area).map(|it| it.0), self.homes(area));

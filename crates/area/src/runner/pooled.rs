@@ -79,6 +79,7 @@ impl StationRunner {
             has_summary: status.saved.is_some(),
             trouble: shown.trouble(),
             cost_s: lock(&self.solver.cost).map(|it| it.as_secs_f64()),
+            is_refused: pair.is_some_and(Pair::is_refused),
             has_left: own.has_left,
             homes: own.homes,
         }

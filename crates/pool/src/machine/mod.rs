@@ -28,7 +28,7 @@ use tokio::time::sleep;
 use crate::key::Key;
 use crate::peers::{self, DOOR};
 use crate::settings::port_of;
-use crate::{Control, Copy, Directory, Orders, Peers, Report, SETTINGS, Settings, View, api, http};
+use crate::{Control, Copy, Detour, Directory, Orders, Peers, Report, SETTINGS, Settings, View, api, http};
 
 const ORDERS: &str = ".pool/orders";
 const ORDERS_FORMAT: Format = Format {
@@ -87,6 +87,15 @@ impl Membership {
     pub fn place(&self) -> Option<(Seat, Directory)> {
         let (seat, folder) = self.place.as_ref()?;
         Some((seat.clone(), Directory::of(folder)))
+    }
+
+    pub fn detour(&self, area: &str) -> Option<Detour> {
+        let (seat, folder) = self.place.as_ref()?;
+        Some(Detour {
+            control: Control::of(folder).ok()?,
+            machine: seat.machine.clone(),
+            area: area.into(),
+        })
     }
 }
 

@@ -330,7 +330,7 @@ impl Machine {
         machine: &str,
         parcel: Vec<u8>,
     ) -> Result<()> {
-        let request = http::post(&routes::of_parcel(area), parcel);
+        let request = http::post(&routes::of_area(routes::PARCEL, area), parcel);
         let send =
             async { http::read(self.peers.send(machine, Lane::Parcels, request).await?).await };
         (timeout(SENDING, send).await.ok())

@@ -10,12 +10,14 @@ use axum::http::Uri;
 use axum::response::Response;
 use axum::routing::{any, get, post};
 use futures::future::join_all;
+use protocol::pki::KeyFiles;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::Machine;
+use crate::folders::read_config;
 use crate::http::{self, Failure};
-use crate::routes::{BEAT, COPIES, EVENTS, MACHINES, ORDERS, PARCEL, REPORT, SPEED, SPEEDS, VIEW};
+use crate::routes::{BEAT, COPIES, EVENTS, KEYS, MACHINES, ORDERS, PARCEL, REPORT, SPEED, SPEEDS, VIEW};
 use crate::{Order, Orders, Speed, api, parcel};
 
 type Shared = State<Arc<Machine>>;
@@ -24,6 +26,7 @@ pub fn routes(machine: &Arc<Machine>) -> Router {
     Router::new()
         .route(&format!("{REPORT}/{{seen}}"), get(report))
         .route(&format!("{PARCEL}/{{area}}"), post(take_parcel))
+        .route(&format!("{KEYS}/{{area}}"), post(take_keys))
         .route(&format!("{COPIES}/{{area}}/{{*route}}"), any(pass_on))
         .route(&format!("{MACHINES}/{{name}}/{{*route}}"), post(forward))
         .route(EVENTS, get(api::events_of_machine))
@@ -92,6 +95,19 @@ async fn take_parcel(
         unpacked?
     };
     Ok(tokio::spawn(unpack).await??)
+}
+
+async fn take_keys(
+    State(machine): Shared,
+    Path(area): Path<String>,
+    body: Bytes,
+) -> Result<(), Failure> {
+    if !machine.view().is_refused(&machine.name, &area) {
+        return Ok(());
+    }
+    let (keys, folder): (KeyFiles, _) = (http::decode(&body)?, machine.folder.join(area));
+    let install = move || keys.install(&read_config(&folder)?.registry.identity);
+    Ok(spawn_blocking(install).await??)
 }
 
 async fn forward(

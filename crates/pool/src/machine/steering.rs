@@ -6,13 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use protocol::pki::KeyFiles;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, interval, timeout};
 
 use super::Machine;
+use crate::folders::read_config;
 use crate::placement::Layout;
 use crate::{Duty, Order, Remedy, Standing, View, http, parcel, routes};
 
@@ -81,7 +83,7 @@ impl Case<'_> {
                 Some(next) if next == own || is_drained(next) || is_drained(active) => {
                     Step::EndMove
                 }
-                Some(next) if standby != Some(next) || self.lacks_folder(next) => {
+                Some(next) if standby != Some(next) || self.lacks_files(next) => {
                     Step::Standby(next.clone())
                 }
                 Some(_) if active != own => Step::HandOver,
@@ -98,13 +100,15 @@ impl Case<'_> {
             return Some(Step::Standby(other.into()));
         }
         match standby.filter(is_fit)? {
-            machine if self.lacks_folder(machine) => Some(Step::Standby(machine.into())),
+            machine if self.lacks_files(machine) => Some(Step::Standby(machine.into())),
             _ => is_leaving.then_some(Step::HandOver),
         }
     }
 
-    fn lacks_folder(&self, machine: &str) -> bool {
+    /// Whether it needs the area's folder, or its keys.
+    fn lacks_files(&self, machine: &str) -> bool {
         self.view.is_up(machine) && self.view.copy(machine, self.area).is_none()
+            || self.view.is_refused(machine, self.area)
     }
 
     fn choose(&self) -> Option<&str> {
@@ -242,12 +246,30 @@ impl Machine {
                     let parcel = spawn_blocking(move || parcel::of_standby(&folder)).await??;
                     let sent = self.post_parcel(area, machine, parcel).await;
                     sent.with_context(|| format!("its folder can't go to {machine}"))?;
+                } else if self.view().is_refused(machine, area) {
+                    self.post_keys(area, machine).await?;
                 }
                 http::post(routes::STANDBY, machine.clone())
             }
             _ => http::post(routes::HAND_OVER, ()),
         };
         http::read(self.send(area, request).await?).await.map(drop)
+    }
+
+    /// A copy that the area has left behind may be the stolen one, so only the named standby gets them.
+    async fn post_keys(&self, area: &str, machine: &str) -> Result<()> {
+        ensure!(
+            self.view().homes(area).is_some_and(|it| it.has(machine)),
+            "the registry refuses the key of its old copy on {machine}: \
+             let that copy leave, or give it the area's `keys` if you trust it"
+        );
+        let folder = self.folder.join(area);
+        let read = move || KeyFiles::read(&read_config(&folder)?.registry.identity);
+        let keys = http::encode(&spawn_blocking(read).await??);
+        let request = http::post(&routes::of_area(routes::KEYS, area), keys);
+        let sent = self.peers.call(machine, request).await;
+        sent.map(drop)
+            .with_context(|| format!("its keys can't go to {machine}"))
     }
 
     fn end_step(&self, area: &str, step: Step, outcome: Result<()>, memory: &mut Memory) {

@@ -4,6 +4,7 @@
 //! the authority, then [`accept`] back there. Rotation is the same three steps.
 
 mod endorsement;
+mod key_files;
 mod renewal;
 mod revocation;
 pub(crate) mod spares;
@@ -25,6 +26,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateSigningRequestDer};
 use x509_parser::prelude::{FromDer, X509Certificate, X509CertificationRequest};
 
+pub use key_files::KeyFiles;
 pub use endorsement::Endorser;
 pub(crate) use endorsement::endorser_of;
 pub(crate) use renewal::PURPOSE_DER;

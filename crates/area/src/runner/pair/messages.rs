@@ -52,6 +52,8 @@ pub enum Request {
     Readings(agent::MeterHistory),
     /// From a copy that would leave. Answered with what it must ask of the other named copy.
     Relieve(Manifest),
+    /// The names of proofs, from a copy that the registry refuses. Answered with their fates.
+    Fates(std::collections::BTreeSet<String>),
 }
 
 /// Goes with each request. In a pool, more than two machines may have a copy for a while.
@@ -61,6 +63,8 @@ pub struct Origin {
     pub homes: Option<Homes>,
     /// Whether another folder has taken its place under that machine's name.
     pub is_replaced: bool,
+    /// Whether the registry refuses its key.
+    pub is_refused: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -218,7 +222,7 @@ impl Remote {
             }
             Request::Has(_) | Request::Judge(_) => ("answers", 0),
             Request::Survey(_) => ("surveys", 0),
-            Request::Readings(_) | Request::Relieve(_) | Request::Pages(..) => ("moves", 0),
+            Request::Readings(_) | Request::Relieve(_) | Request::Pages(..) | Request::Fates(_) => ("moves", 0),
             Request::Compare(_) | Request::Describe(_) | Request::Read(..) => {
                 (FileBatch::Archive.name(), 0)
             }

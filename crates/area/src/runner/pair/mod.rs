@@ -21,12 +21,13 @@ mod names;
 mod place;
 mod proof_files;
 mod receiver;
+mod refusal;
 mod sender;
 mod settling;
 mod sharing;
 
 use std::collections::BTreeSet;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -63,6 +64,9 @@ pub struct Pair {
     other: Remote,
     pub place: Option<Place>,
     pub role: watch::Sender<Role>,
+    refusals: refusal::Refusals,
+    /// For what a refused copy asks of the registry.
+    client: OnceLock<protocol::Client>,
     /// When the registry last answered this copy's wish to run the area.
     answered_at: Mutex<Option<Instant>>,
     /// When the other copy's [`HEAD_START`] ends.
@@ -130,6 +134,8 @@ impl Pair {
             other,
             place,
             role: watch::Sender::new(Role::Unknown),
+            refusals: Default::default(),
+            client: OnceLock::new(),
             answered_at: Mutex::default(),
             defers_until: Instant::now().into(),
             given: Mutex::default(),
@@ -230,8 +236,10 @@ impl Pair {
             machine: self.place.as_ref().map(|it| it.machine.clone()),
             homes: self.place.as_ref().and_then(|it| it.now().homes),
             is_replaced: self.place.iter().any(Place::is_replaced),
+            is_refused: self.is_refused(),
         };
-        self.other.at(address).call_from(origin, request).await
+        let way = self.way_to(address, &request);
+        way.call_from(origin, request).await
     }
 
     async fn ask(&self) -> Result<CopyStatus> {
@@ -279,6 +287,7 @@ impl Pair {
         has_missed_input: bool,
     ) -> Result<Vec<u64>, &'static str> {
         let now = Instant::now();
+        self.refusals.own.store(false, Relaxed);
         let before = lock(&self.answered_at).replace(now);
         if previous > 0 && before.is_none_or(|it| now > it + RECENT) {
             *lock(&self.defers_until) = now + HEAD_START;

@@ -53,6 +53,7 @@ impl StationRunner {
         }
         self.pool_place()
             .inspect(|it| it.hear(origin.homes.clone()));
+        pair.note_caller(&origin);
         match request {
             // A copy that has been displaced unawares must not make this one drop or rename proofs.
             Request::Compare(_) | Request::Offer(..) | Request::Piece(..)
@@ -95,6 +96,7 @@ impl StationRunner {
                 encode(saved.map_err(anyhow::Error::msg))
             }
             Request::Relieve(legacy) => encode(self.relieve(&origin, legacy).await),
+            Request::Fates(names) => encode(self.tell_fates(&pair, names).await),
             Request::Judge(id) => encode(self.answer_relayed(&pair, &id).await),
             Request::Compare(all) => encode(
                 self.blocking(move |it| it.take_catalogue(&pair, &all))
