@@ -75,6 +75,16 @@ impl State {
         self.point_moves.ahead.clone()
     }
 
+    pub fn points(&self) -> Arc<Points> {
+        self.record.points.clone()
+    }
+
+    /// Whether those would move a point here, or the last move has yet to be saved.
+    pub fn lacks_move_of(&self, theirs: &Points) -> bool {
+        let moved = Points::clone(&self.record.points).merge(theirs, self.time());
+        moved.is_some_and(|it| !it.is_empty()) || self.saving.saved < self.point_moves.entries
+    }
+
     pub(super) fn take_others_points(&mut self, theirs: &Points) {
         if self.heard.is_none() {
             return;

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use documents::Holdings;
 use planted::Bug;
 use pool::Lack;
+use station::state::Event;
 use tokio::time::sleep;
 
 use super::Pair;
@@ -127,6 +128,9 @@ impl StationRunner {
             Ok((is_active, homes.number))
         };
         let (is_active, homes) = check_unwanted()?;
+        if let Some(points) = legacy.points.clone().filter(|_| is_active) {
+            self.post.send(Event::OthersPoints(points));
+        }
         let theirs = legacy.clone();
         let read = move |it: &Self| anyhow::Ok((it.gaps_in(&theirs)?, it.pruned()?));
         let (gaps, stored) = self.blocking(read).await?;

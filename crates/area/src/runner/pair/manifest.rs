@@ -13,7 +13,8 @@ use planted::Bug;
 use pool::{Holding, Lack, Remedy};
 use proofs::archive;
 use serde::{Deserialize, Serialize};
-use station::state::TICK;
+use station::state::{State, TICK};
+use station::telecontrol::Points;
 use summary::Digest;
 use tokio::time::timeout;
 
@@ -38,6 +39,8 @@ pub struct Manifest {
     /// Only of a copy that may go. Two that stay compare their archives whenever one changes.
     pub archive: BTreeSet<Digest>,
     settings: BTreeMap<String, Digest>,
+    /// Likewise. Between two that stay, they go with the record.
+    pub points: Option<Arc<Points>>,
 }
 
 /// One thing of a manifest that a copy lacks.
@@ -55,13 +58,14 @@ pub enum Gap {
     Proof(String),
     Archived(Digest),
     Setting(String),
+    Points,
 }
 
 impl Gap {
     pub fn of(&self) -> Holding {
         match self {
             Self::Room(_) => Holding::Room,
-            Self::Name => Holding::Record,
+            Self::Name | Self::Points => Holding::Record,
             Self::Document(_) | Self::Conflict(_) => Holding::Documents,
             Self::Stray(_) | Self::OwnStray(_) => Holding::Strays,
             Self::Proof(_) => Holding::Proofs,
@@ -90,6 +94,7 @@ impl Gap {
             Self::Proof(name) => format!("lacks its newest proofs: {name}"),
             Self::Archived(digest) => format!("has yet to archive the proof {digest:.12}"),
             Self::Setting(key) => format!("has another config: make {key} the same in both"),
+            Self::Points => "has yet to save the last state of a point".into(),
         };
         let remedy = match self.of() {
             // Nothing tells which config is the right one, so a new standby could spread the wrong one.
@@ -118,6 +123,7 @@ impl StationRunner {
             proofs,
             archive: BTreeSet::new(),
             settings: self.settings(),
+            points: None,
         }
     }
 
@@ -133,6 +139,7 @@ impl StationRunner {
         let settled = lock(&pair.settled).clone();
         (own.proofs).retain(|it| self.config.archive.is_some() && !settled.contains(it));
         own.archive = self.archived()?;
+        own.points = Some(self.step(State::points));
         Ok(own)
     }
 
@@ -153,6 +160,8 @@ impl StationRunner {
             let archived = &(&theirs.archive - &self.archived()?) - &self.pruned()?;
             gaps.extend(archived.into_iter().map(Gap::Archived));
         }
+        let lacks_points = |points| self.step(|it| it.lacks_move_of(points));
+        gaps.extend((theirs.points.as_deref().is_some_and(lacks_points)).then_some(Gap::Points));
         let settings = self.settings();
         // On a pair's way to a pool, only one of the two lists all its settings.
         let is_listed = |key: &str| self.pool_place().is_some() || key.starts_with(TIE);
