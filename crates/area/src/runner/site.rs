@@ -526,6 +526,7 @@ impl Site for StationRunner {
 
     fn proofs_removed(&self) {
         self.solver.tidy();
+        self.pair.iter().for_each(|it| it.proofs.send_replace(()));
     }
 
     fn fault(&self, what: &'static str, cause: Option<String>) {

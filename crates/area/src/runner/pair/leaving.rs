@@ -96,7 +96,12 @@ impl StationRunner {
             let relief: Relief = pair.call_at(machine, Request::Relieve(legacy)).await?;
             legacy = relief.map_err(|gap| {
                 let lack = gap.as_lack();
-                let text = format!("the copy at {machine} {}", lack.text);
+                let text = match gap {
+                    Gap::Proof(name) => format!(
+                        "the registry has yet to say whether a schedule named the proof {name}"
+                    ),
+                    _ => format!("the copy at {machine} {}", lack.text),
+                };
                 Lack { text, ..lack }
             })?;
         }

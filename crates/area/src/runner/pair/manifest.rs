@@ -138,6 +138,7 @@ impl StationRunner {
         // After the list of proofs and before that of the archive, so that none slips between them.
         let settled = lock(&pair.settled).clone();
         (own.proofs).retain(|it| self.config.archive.is_some() && !settled.contains(it));
+        own.proofs.retain(|it| !lock(&pair.stock).is_spent(it));
         own.archive = self.archived()?;
         own.points = Some(self.step(State::points));
         Ok(own)
@@ -234,6 +235,7 @@ impl StationRunner {
             gaps,
             folder,
             archived,
+            awaits_offers,
         } = pair.call(Request::Survey(own)).await?;
         ensure!(pair.partner() == partner, "it has another standby now");
         lock(&pair.shortfall).note_gaps(&gaps);
@@ -244,8 +246,11 @@ impl StationRunner {
                 self.horizon.borrow().clock.time(self.now()),
             );
         }
-        if std::mem::replace(&mut *lock(&pair.others_archived), archived) != archived {
+        if std::mem::replace(&mut *lock(&pair.others_archived), archived) != archived || awaits_offers {
             pair.archive.send_replace(());
+        }
+        if awaits_offers {
+            pair.proofs.send_replace(());
         }
         Ok(gaps)
     }
@@ -274,6 +279,7 @@ impl StationRunner {
             gaps,
             folder: pair.place.as_ref().map(|it| it.folder),
             archived: lock(&pair.settled).len(),
+            awaits_offers: lock(&pair.stock).awaits_offers(),
         })
     }
 }
@@ -285,4 +291,6 @@ pub struct Findings {
     folder: Option<u64>,
     /// Changes when it may have archived a proof of its own.
     archived: usize,
+    /// As [`super::proof_files::Stock::awaits_offers`].
+    awaits_offers: bool,
 }

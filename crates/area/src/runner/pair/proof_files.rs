@@ -47,11 +47,21 @@ impl Stock {
         self.received.contains(proof)
     }
 
+    /// Whether it keeps a proof that the active copy has dropped, and that more offers would let it drop.
+    pub fn awaits_offers(&self) -> bool {
+        !self.dropped_at.is_empty()
+    }
+
+    /// Whether it keeps this proof only until the next offer.
+    pub fn is_spent(&self, proof: &str) -> bool {
+        (self.dropped_at.get(proof)).is_some_and(|it| self.archive_offers.1 > it + 1)
+    }
+
     /// Whether this archive has a proof that the active copy has dropped, if a schedule named it. That
     /// copy archives it first, but the next offer of its archive may have been listed earlier.
     fn is_archived_if_named(&mut self, proof: &str) -> bool {
-        let (count, last_met) = self.archive_offers;
-        last_met > *self.dropped_at.entry(proof.into()).or_insert(count) + 1
+        (self.dropped_at.entry(proof.into())).or_insert(self.archive_offers.0);
+        self.is_spent(proof)
     }
 }
 
@@ -191,6 +201,7 @@ impl StationRunner {
             items.iter().try_for_each(|item| {
                 let (disk, path) = self.place(item)?;
                 lock(&pair.stock).received.remove(&item.name);
+                lock(&pair.stock).dropped_at.remove(&item.name);
                 anyhow::Ok(disk.remove(&path)?)
             })
         };
