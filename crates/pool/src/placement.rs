@@ -110,7 +110,10 @@ impl Layout {
             let all = self.count(|_, other| other == Some(machine));
             // Machines choose at the same time, and must not all break a draw alike.
             let lot = Digest::of(format!("{active} {machine}").as_bytes());
-            let lacks = (view.is_refused(machine, area), view.copy(machine, area).is_none());
+            let lacks = (
+                view.is_refused(machine, area),
+                view.copy(machine, area).is_none(),
+            );
             (lacks, shared, all, lot)
         };
         let others = view.at_work().filter(|it| *it != active && is_allowed(it));

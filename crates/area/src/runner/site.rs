@@ -405,7 +405,10 @@ impl Site for StationRunner {
 
     fn progress(&self, files: Files, progress: Progress) {
         let (saved, uncertified) = match progress {
-            Progress::Working => (None, None),
+            Progress::Working => {
+                self.pair.iter().for_each(|it| it.note_new_summary());
+                (None, None)
+            }
             Progress::Saved(saved) => {
                 if saved.quality == summary::Quality::Full && self.solver.note_full_saved() {
                     self.changes.send_replace(());

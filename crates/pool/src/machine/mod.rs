@@ -28,7 +28,9 @@ use tokio::time::sleep;
 use crate::key::Key;
 use crate::peers::{self, DOOR};
 use crate::settings::port_of;
-use crate::{Control, Copy, Detour, Directory, Orders, Peers, Report, SETTINGS, Settings, View, api, http};
+use crate::{
+    Control, Copy, Detour, Directory, Orders, Peers, Report, SETTINGS, Settings, View, api, http,
+};
 
 const ORDERS: &str = ".pool/orders";
 const ORDERS_FORMAT: Format = Format {

@@ -17,7 +17,9 @@ use tokio::time::timeout;
 use super::Machine;
 use crate::folders::read_config;
 use crate::http::{self, Failure};
-use crate::routes::{BEAT, COPIES, EVENTS, KEYS, MACHINES, ORDERS, PARCEL, REPORT, SPEED, SPEEDS, VIEW};
+use crate::routes::{
+    BEAT, COPIES, EVENTS, KEYS, MACHINES, ORDERS, PARCEL, REPORT, SPEED, SPEEDS, VIEW,
+};
 use crate::{Order, Orders, Speed, api, parcel};
 
 type Shared = State<Arc<Machine>>;

@@ -26,9 +26,9 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateSigningRequestDer};
 use x509_parser::prelude::{FromDer, X509Certificate, X509CertificationRequest};
 
-pub use key_files::KeyFiles;
 pub use endorsement::Endorser;
 pub(crate) use endorsement::endorser_of;
+pub use key_files::KeyFiles;
 pub(crate) use renewal::PURPOSE_DER;
 pub use renewal::{NOT_DUE, Renewal, Successor, renew};
 pub use revocation::read_notice;

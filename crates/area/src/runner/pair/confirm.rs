@@ -13,13 +13,15 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::messages::{Request, Role, Stock};
-use super::{Pair, Place, RECENT};
+use super::{Pair, Place};
 use crate::runner::{StationRunner, lock};
 
 /// How long the active copy waits for the other and for the registry.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a standby waits for the active copy's answer.
 const RELAYING: Duration = Duration::from_millis(4500);
+/// How long a document may take to reach the standby during a handover, before the note goes ahead of it.
+const CROSSING: Duration = Duration::from_secs(5);
 
 /// Counts the wishes for a fresh note. The registry takes one only from the active copy, so a note
 /// that is written after a wish shows that no other had claimed the area before it.
@@ -63,12 +65,10 @@ impl StationRunner {
             }
             if let Some(own) = own.filter(|it| is_wished || *it != noted) {
                 if let Some(pair) = self.pair.as_ref().filter(|_| own.cited() != noted.cited()) {
-                    pair.await_sharing(&self.kept.holdings()).await;
-                    let cited = own
-                        .cited()
-                        .iter()
-                        .map(|it| Name::new(&it.file, it.revision));
-                    *lock(&pair.noted) = cited.collect();
+                    let cited = own.cited().iter();
+                    let cited = Vec::from_iter(cited.map(|it| Name::new(&it.file, it.revision)));
+                    pair.await_sharing(&cited, &self.kept.holdings()).await;
+                    *lock(&pair.noted) = cited;
                 }
                 *lock(&note_requests.sent) = (wished, own.homes.clone());
                 return own.encode();
@@ -182,31 +182,30 @@ impl StationRunner {
 }
 
 impl Pair {
-    pub fn expect_handover(&self) {
-        *lock(&self.looked_at) = Some(Instant::now());
-    }
-
     /// A successor holds while it lacks a noted document, so during a handover the standby has each one
     /// first. A pool may begin a handover at any time, so there that goes for any standby that keeps up.
-    async fn await_sharing(&self, own: &Holdings) {
-        let is_handing_over = lock(&self.looked_at).is_some_and(|it| it.elapsed() < RECENT);
+    async fn await_sharing(&self, cited: &[Name], own: &Holdings) {
         let has_record = lock(&self.shortfall).has_arrived(pool::Holding::Record);
         let keeps_up = has_record && !self.lacks_update() && !self.is_filling();
-        if is_handing_over || self.place.is_some() && keeps_up {
-            let mut heard = self.heard.subscribe();
-            let has_all = |it: &Stock| own.documents().all(|own| it.has_had(&own.id));
-            _ = timeout(TICK, heard.wait_for(|it| it.iter().all(has_all))).await;
+        if !(lock(&self.looks).is_under_way() || self.place.is_some() && keeps_up) {
+            return;
+        }
+        let (mut heard, began) = (self.heard.subscribe(), Instant::now());
+        let has_all = |it: &Option<Stock>| it.iter().all(|it| lacking(cited, own, it).is_none());
+        while timeout(TICK, heard.wait_for(has_all)).await.is_err() {
+            let has_failed = lock(&self.shortfall).has_failed(pool::Holding::Record);
+            let looks = lock(&self.looks);
+            let is_worth_it = looks.is_under_way() && !has_failed && began.elapsed() < CROSSING;
+            if !(is_worth_it || looks.may_have_given_way()) {
+                break;
+            }
         }
     }
 
     /// Why a successor would hold, if the note has gone ahead of the standby all the same.
     pub fn lack_of_noted(&self, own: &Holdings) -> Option<String> {
         let (noted, heard) = (lock(&self.noted).clone(), self.heard.borrow().clone()?);
-        let is_lacking = |cited: &Name| {
-            let is_met = |it: &Id| it.name.file == cited.file && it.name.revision >= cited.revision;
-            own.documents().any(|it| is_met(&it.id)) && !heard.inventory.held.keys().any(is_met)
-        };
-        let name = noted.into_iter().find(is_lacking)?;
+        let name = lacking(&noted, own, &heard)?;
         Some(format!("the copy at {} lacks {name}", self.address()))
     }
 
@@ -230,6 +229,14 @@ impl Pair {
             _ = timeout(TICK / 2, heard.changed()).await;
         }
     }
+}
+
+/// One of the `cited` for which the other copy would wait, and this one doesn't.
+fn lacking<'a>(cited: &'a [Name], own: &Holdings, theirs: &Stock) -> Option<&'a Name> {
+    cited.iter().find(|cited| {
+        let is_met = |it: &Id| it.name.file == cited.file && it.name.revision >= cited.revision;
+        own.documents().any(|it| is_met(&it.id)) && !theirs.inventory.held.keys().any(is_met)
+    })
 }
 
 fn pending(cause: String) -> Answer {

@@ -18,9 +18,9 @@ use station::status::MACHINE;
 use summary::Basis;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::Pair;
 use super::messages::{CopyStatus, Remote, Request, Role};
 use super::sharing::OTHERS;
+use super::{Pair, RECENT};
 use crate::runner::{StationRunner, lock};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -29,14 +29,51 @@ const UNFIT_FOR: Duration = Duration::from_secs(5);
 const REST: Duration = Duration::from_mins(1);
 /// If the summary doesn't answer the successor's input, it needs this long before a gate to save another.
 const CLEAR_OF_GATE: SignedDuration = SignedDuration::from_mins(1);
+/// After this long, a handover stops waiting for a moment at which nothing is on its way to the standby.
+pub const PRESSING_AFTER: Duration = Duration::from_secs(5);
+/// So many summaries have been begun while it waits, by when the next would hardly fare better.
+const MOST_BEGUN: u32 = 3;
+/// How long after a copy was found ready its standby's claim may still come.
+const GIVING_WAY: Duration = Duration::from_secs(10);
 
-/// Returns once the other copy runs the area, with outputs and with a summary if `own` had one. Says
-/// whether `own` was active.
+/// What a copy knows of the handovers that look at it.
+#[derive(Default)]
+pub struct Looks {
+    last: Option<Instant>,
+    /// When one last found that the standby lacked nothing.
+    ready_at: Option<Instant>,
+    /// How many summaries have been begun since they began, or since a gate last held them up.
+    begun: u32,
+}
+
+impl Looks {
+    pub fn is_under_way(&self) -> bool {
+        self.last.is_some_and(|it| it.elapsed() < RECENT)
+    }
+
+    pub fn note_ready(&mut self) {
+        self.ready_at = Some(Instant::now());
+    }
+
+    pub fn may_have_given_way(&self) -> bool {
+        self.ready_at.is_some_and(|it| it.elapsed() < GIVING_WAY)
+    }
+
+    pub fn is_outrun(&self) -> bool {
+        self.begun >= MOST_BEGUN
+    }
+}
+
+/// Returns once the other copy runs the area, with outputs and with a summary if `own` had one that its
+/// feed left standing. Says whether `own` was active.
 pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duration) -> Result<bool> {
     let (deadline, mut had_summary) = (Instant::now() + limit, None);
+    // Since when it has been clear of any gate, and whether one is known to be near.
+    let (mut clear_since, mut is_at_gate) = (None::<(u64, Instant)>, false);
     let mut advance = async || {
+        let waited = clear_since.map_or(Duration::ZERO, |it| it.1.elapsed());
         let ours: CopyStatus = own
-            .call(Request::Look)
+            .call(Request::Look((!is_at_gate).then_some(waited)))
             .await
             .context("this machine's copy")?;
         let other = own.at(&ours.peer.context("it has no standby yet")?);
@@ -67,36 +104,44 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
             theirs.is_candidate,
             "the standby doesn't reach the registry"
         );
+        let soon = ours.time + CLEAR_OF_GATE;
+        let is_near = (foresee_gate(client, &view.cycle).await?).is_some_and(|it| it < soon);
+        is_at_gate = is_near || view.cycle.closed_at.is_some() || !view.owed.is_empty();
+        // The standby must have that schedule's orders, whatever else is on its way.
+        let is_after_gate =
+            (clear_since.take_if(|it| is_at_gate || it.0 != view.cycle.number)).is_some();
+        if !is_at_gate {
+            clear_since.get_or_insert((view.cycle.number, Instant::now()));
+        }
         if let Some(cause) = ours.lag.or(theirs
             .trouble
             .filter(|_| ours.trouble.is_none() || theirs.is_stopped && !ours.is_stopped))
         {
             bail!("the standby is not ready: {cause}");
         }
-        let soon = ours.time + CLEAR_OF_GATE;
-        let is_near = foresee_gate(client, &view.cycle)
-            .await?
-            .is_some_and(|it| it < soon);
         ensure!(
-            !is_near && view.cycle.closed_at.is_none() && view.owed.is_empty(),
+            !is_at_gate,
             "a gate is near, or its schedule has yet to be verified"
         );
+        ensure!(!is_after_gate, "a cycle has just ended");
+        let is_outrun = ours.is_outrun && waited >= PRESSING_AFTER;
         let has_summary = ours.saved_in == Some(view.cycle.number);
         ensure!(
-            has_summary || ours.trouble.is_some(),
+            has_summary || is_outrun || ours.trouble.is_some(),
             "this machine's copy is at work on its summary"
         );
         let is_current =
             |it: &_| matches!(&view.status.basis, Basis::Summary { digest, .. } if digest == it);
         let keeps = ours.proved.filter(is_current);
         ensure!(
-            keeps.is_none() || keeps == theirs.proved,
+            keeps.is_none() || keeps == theirs.proved || is_outrun,
             "the standby has yet to get the proof"
         );
+        let keeps = keeps.filter(|it| theirs.proved == Some(*it));
         other
             .call::<()>(Request::GiveWay(vec![token], keeps))
             .await?;
-        had_summary = Some(has_summary);
+        had_summary = Some(has_summary && !is_outrun);
         bail!("the standby has yet to take over")
     };
     let mut cause = anyhow::anyhow!("a copy or the registry doesn't answer");
@@ -162,6 +207,19 @@ impl StationRunner {
 }
 
 impl Pair {
+    pub fn expect_handover(&self, is_at_gate: bool) {
+        let looks = &mut *lock(&self.looks);
+        let last = looks.last.replace(Instant::now());
+        if is_at_gate || last.is_none_or(|it| it.elapsed() > GIVING_WAY) {
+            looks.begun = 0;
+        }
+    }
+
+    pub fn note_new_summary(&self) {
+        let looks = &mut *lock(&self.looks);
+        looks.begun = looks.begun.saturating_add(1);
+    }
+
     /// A copy that is out of reach has failed, so whatever troubles the other, that is better off.
     async fn give_way(&self, token: u64, is_out_of_reach: bool) -> Result<()> {
         let other = self.ask().await?;

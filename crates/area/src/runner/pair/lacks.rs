@@ -1,6 +1,6 @@
 //! What the standby lacks, as the active copy knows it. Each status and each decision asks [`Pair::lack`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -25,7 +25,8 @@ pub struct Shortfall {
     began: Instant,
     /// Since when each has been on its way, and why the last try failed.
     underway: BTreeMap<Holding, (Instant, Option<String>)>,
-    arrived: BTreeSet<Holding>,
+    /// It has each as that was then.
+    arrived: BTreeMap<Holding, Instant>,
     /// What it last answered to the manifest, and since when each has been in its answers.
     gaps: BTreeMap<Gap, Instant>,
 }
@@ -35,7 +36,7 @@ impl Default for Shortfall {
         Self {
             began: Instant::now(),
             underway: BTreeMap::new(),
-            arrived: BTreeSet::new(),
+            arrived: BTreeMap::new(),
             gaps: BTreeMap::new(),
         }
     }
@@ -48,11 +49,23 @@ pub enum Counting {
     After(Duration),
     /// Also whatever it has never had, and whatever time won't bring.
     AlsoLasting(Duration),
+    /// Whatever this copy had by then, and whatever time won't bring. A busy feed always has more on its way.
+    AsOf(Instant),
 }
 
 impl Shortfall {
     pub fn has_arrived(&self, what: Holding) -> bool {
-        self.arrived.contains(&what)
+        self.arrived.contains_key(&what)
+    }
+
+    /// It has all that there was `then`, though more is on its way.
+    pub fn note_round(&mut self, what: Holding, then: Instant) {
+        self.arrived.insert(what, then);
+        self.underway.insert(what, (Instant::now(), None));
+    }
+
+    pub fn has_failed(&self, what: Holding) -> bool {
+        self.underway.get(&what).is_some_and(|it| it.1.is_some())
     }
 
     /// A long shipment has got further, so its last failure is over.
@@ -70,12 +83,20 @@ impl Shortfall {
             Counting::After(least) => since.elapsed() >= least,
             Counting::AlsoLasting(_) if what == Holding::Record && since.elapsed() > TICK => true,
             Counting::AlsoLasting(least) => is_lasting || since.elapsed() >= least,
+            Counting::AsOf(then) => is_lasting || since <= then,
         };
         let unsent = OWED.iter().filter(|it| !self.has_arrived(**it));
         let mut shipments = BTreeMap::from_iter(unsent.map(|it| (*it, (self.began, None))));
         shipments.extend(self.underway.clone());
         let is_new = |it| OWED.contains(&it) && !self.has_arrived(it);
-        shipments.retain(|what, it| counts(*what, it.0, is_new(*what)));
+        shipments.retain(
+            |what, (since, failure)| match (counting, self.arrived.get(what)) {
+                (Counting::AsOf(then), last) => {
+                    failure.is_some() || last.is_none_or(|it| *it < then)
+                }
+                _ => counts(*what, *since, is_new(*what)),
+            },
+        );
         let shipments = shipments.into_iter().map(|(of, (_, failure))| {
             // An archive of years takes its time, and another standby would begin it again.
             let remedy = match (of, &failure) {
@@ -132,20 +153,21 @@ impl Pair {
         what: Holding,
         send: impl Future<Output = Result<T>>,
     ) -> Option<T> {
-        let begin = || (Instant::now(), None);
-        let since = (lock(&self.shortfall).underway.entry(what))
-            .or_insert_with(begin)
-            .0;
+        let began = Instant::now();
+        (lock(&self.shortfall).underway.entry(what)).or_insert((began, None));
         match send.await {
             Ok(done) => {
                 let own = &mut *lock(&self.shortfall);
                 own.underway.remove(&what);
-                own.arrived.insert(what);
+                own.arrived
+                    .entry(what)
+                    .and_modify(|it| *it = began.max(*it))
+                    .or_insert(began);
                 return Some(done);
             }
             Err(cause) => {
-                let failed = (since, Some(format!("{cause:#}")));
-                lock(&self.shortfall).underway.insert(what, failed);
+                let underway = &mut lock(&self.shortfall).underway;
+                underway.entry(what).or_insert((began, None)).1 = Some(format!("{cause:#}"));
             }
         }
         sleep(TICK).await;

@@ -246,7 +246,9 @@ impl StationRunner {
                 self.horizon.borrow().clock.time(self.now()),
             );
         }
-        if std::mem::replace(&mut *lock(&pair.others_archived), archived) != archived || awaits_offers {
+        if std::mem::replace(&mut *lock(&pair.others_archived), archived) != archived
+            || awaits_offers
+        {
             pair.archive.send_replace(());
         }
         if awaits_offers {

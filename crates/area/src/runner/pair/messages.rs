@@ -1,7 +1,7 @@
 //! What the two copies say to each other. A change here needs a new name for the link's protocol.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow};
 use documents::{Document, Id, Inventory};
@@ -21,8 +21,9 @@ use super::manifest::Manifest;
 pub enum Request {
     /// Answered with a [`CopyStatus`].
     Ask,
-    /// The same, once it has taken in what lies in its folder.
-    Look,
+    /// The same, once it has taken in what lies in its folder. It comes from a handover, with how long that
+    /// has been clear of any gate, unless one is near.
+    Look(Option<Duration>),
     /// The incarnation that began with one of these tokens gives way, so its silence need not be waited for.
     /// This summary may stay current.
     GiveWay(Vec<u64>, Option<Digest>),
@@ -102,6 +103,8 @@ pub struct CopyStatus {
     pub saved_in: Option<u64>,
     /// The last full summary, if it has all that a successor needs of that.
     pub proved: Option<Digest>,
+    /// Whether new input has kept ending its summaries while a handover waited for one.
+    pub is_outrun: bool,
     pub trouble: Option<String>,
     /// Whether it has refused or missed a file that there can be no outputs without.
     pub is_stopped: bool,
@@ -216,13 +219,17 @@ impl Remote {
         request: Request,
     ) -> Result<T> {
         let (lane, room) = match &request {
-            Request::Ask | Request::Look | Request::GiveWay(..) | Request::Update(_) => (RECORD, 0),
+            Request::Ask | Request::Look(_) | Request::GiveWay(..) | Request::Update(_) => {
+                (RECORD, 0)
+            }
             Request::OutputsLock(it) => {
                 (RECORD, it.documents.iter().map(|it| it.bytes.len()).sum())
             }
             Request::Has(_) | Request::Judge(_) => ("answers", 0),
             Request::Survey(_) => ("surveys", 0),
-            Request::Readings(_) | Request::Relieve(_) | Request::Pages(..) | Request::Fates(_) => ("moves", 0),
+            Request::Readings(_) | Request::Relieve(_) | Request::Pages(..) | Request::Fates(_) => {
+                ("moves", 0)
+            }
             Request::Compare(_) | Request::Describe(_) | Request::Read(..) => {
                 (FileBatch::Archive.name(), 0)
             }

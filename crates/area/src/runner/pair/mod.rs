@@ -27,8 +27,8 @@ mod settling;
 mod sharing;
 
 use std::collections::BTreeSet;
-use std::sync::{Mutex, OnceLock};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -80,8 +80,7 @@ pub struct Pair {
     /// When this copy last gave way by itself. Two that are both unfit must not take turns fast.
     gave_way_at: Mutex<Option<Instant>>,
     pub was_given_way: Notify,
-    /// When a handover last looked at this copy.
-    looked_at: Mutex<Option<Instant>>,
+    looks: Mutex<handover::Looks>,
     /// The documents that this copy's last note cites.
     noted: Mutex<Vec<documents::Name>>,
     /// The record, and the entries since the last update, unless those have been given up.
@@ -143,7 +142,7 @@ impl Pair {
             others_writer: 0.into(),
             gave_way_at: Mutex::default(),
             was_given_way: Notify::new(),
-            looked_at: Mutex::default(),
+            looks: Mutex::default(),
             noted: Mutex::default(),
             outbox: watch::Sender::new((record.clone(), None)),
             proofs: watch::Sender::default(),

@@ -12,7 +12,9 @@ use station::inputs::AGEING;
 use station::record::Entry;
 use station::state::Event;
 use station::status::{FALLBACK, STANDBY};
+use tokio::time::Instant;
 
+use super::handover::PRESSING_AFTER;
 use super::messages::{CopyStatus, Origin, Receipt, Request, Role, Update};
 use super::sender::ALARM_AFTER;
 use super::{Counting, Pair, RECENT};
@@ -20,6 +22,8 @@ use crate::runner::{StationRunner, lock};
 
 /// An update is under way for about this long.
 const MOMENT: Duration = Duration::from_millis(500);
+/// How far a standby may be behind a busy feed, and still be handed the area.
+const MOST_BEHIND: Duration = Duration::from_secs(10);
 
 fn encode<T: Serialize>(reply: Result<T>) -> Bytes {
     let bytes = postcard::to_stdvec(&reply.map_err(|it| format!("{it:#}")));
@@ -61,18 +65,25 @@ impl StationRunner {
             {
                 encode::<()>(Err(anyhow!("it follows another copy")))
             }
-            Request::Ask => encode(Ok(self.copy_status(&pair))),
-            Request::Look => {
-                pair.expect_handover();
+            Request::Ask => encode(Ok(self.copy_status(&pair, Counting::AlsoLasting(MOMENT)))),
+            Request::Look(waited) => {
+                pair.expect_handover(waited.is_none());
+                let counting = match waited.filter(|it| *it >= PRESSING_AFTER) {
+                    Some(waited) => Counting::AsOf(Instant::now() - waited.min(MOST_BEHIND)),
+                    None => Counting::AlsoLasting(MOMENT),
+                };
                 self.catch_up(&pair).await;
                 let unheard = self.survey_for_handover(&pair).await.err();
-                let mut status = self.copy_status(&pair);
+                let mut status = self.copy_status(&pair, counting);
                 status.lag = status.lag.or(unheard.map(|it| format!("{it:#}")));
+                if status.lag.is_none() {
+                    lock(&pair.looks).note_ready();
+                }
                 encode(Ok(status))
             }
             Request::GiveWay(tokens, keeps) => encode(pair.check_waiting().map(|_| {
                 *lock(&pair.keeps) = keeps;
-                *lock(&pair.given) = Some((tokio::time::Instant::now(), tokens));
+                *lock(&pair.given) = Some((Instant::now(), tokens));
                 pair.was_given_way.notify_one();
             })),
             Request::Update(update) => {
@@ -154,7 +165,7 @@ impl StationRunner {
         Ok(())
     }
 
-    fn copy_status(&self, pair: &Pair) -> CopyStatus {
+    fn copy_status(&self, pair: &Pair, counting: Counting) -> CopyStatus {
         let (status, role) = (self.status.borrow().clone(), *pair.role.borrow());
         let proved = pair.outbox.borrow().0.proved.as_ref().map(|it| it.digest);
         CopyStatus {
@@ -166,11 +177,12 @@ impl StationRunner {
                 && pair.has_answer_within(RECENT),
             freshness: pair.freshness(),
             time: self.horizon.borrow().clock.time(self.now()),
-            lag: (pair.lack(Counting::AlsoLasting(MOMENT)).map(|it| it.text))
+            lag: (pair.lack(counting).map(|it| it.text))
                 .or_else(|| pair.lack_of_noted(&self.kept.holdings())),
             named: status.incarnation,
             saved_in: status.saved.as_ref().map(|it| it.cycle),
             proved: proved.filter(|it| pair.check_waiting().is_err() || lock(&pair.stock).has(*it)),
+            is_outrun: lock(&pair.looks).is_outrun(),
             trouble: status.own_trouble(),
             is_stopped: status
                 .refused

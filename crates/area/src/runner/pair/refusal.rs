@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex, OnceLock};
 use agent::Site;
 use pool::Detour;
 
-use super::messages::{Origin, Remote, Request, Role};
 use super::Pair;
+use super::messages::{Origin, Remote, Request, Role};
 use crate::runner::{StationRunner, lock};
 
 #[derive(Default)]
@@ -42,7 +42,8 @@ impl Pair {
             request,
             Request::Compare(_) | Request::Describe(_) | Request::Read(..) | Request::Pages(..)
         );
-        let is_closed = self.is_refused() || is_fetch && lock(&self.refusals.others).contains(address);
+        let is_closed =
+            self.is_refused() || is_fetch && lock(&self.refusals.others).contains(address);
         let mut way = self.other.at(address);
         if let Some(detour) = self.refusals.detour.get().filter(|_| is_closed) {
             way.link = detour.clone();
@@ -69,7 +70,10 @@ impl StationRunner {
         let Some(homes) = detour.homes_elsewhere().await else {
             return false;
         };
-        let cause = format!("{cause}, so this copy waits while {} runs the area", homes.active);
+        let cause = format!(
+            "{cause}, so this copy waits while {} runs the area",
+            homes.active
+        );
         if !pair.refusals.own.swap(true, Relaxed) {
             tracing::warn!("{cause}");
         }

@@ -253,7 +253,9 @@ impl StationRunner {
             FileBatch::Proofs => None,
             FileBatch::Archive => Some(pair.names.lock().await),
         };
+        let mut last_round = None;
         loop {
+            let began = Instant::now();
             let owed = match batch {
                 FileBatch::Proofs => Vec::new(),
                 FileBatch::Archive => self.compare_archives(pair, &other).await?,
@@ -270,7 +272,14 @@ impl StationRunner {
             for item in lacking {
                 for offset in (0..item.length).step_by(PIECE_BYTES as usize) {
                     let (own, span) = (item.clone(), offset..item.length.min(offset + PIECE_BYTES));
-                    let bytes = self.blocking(move |it| it.read_piece(&own, span)).await?;
+                    let read = move |it: &Self| match it.read_piece(&own, span) {
+                        // A later summary has taken its place.
+                        Err(_) if batch == FileBatch::Proofs && !it.has(&own)? => Ok(None),
+                        bytes => bytes.map(Some),
+                    };
+                    let Some(bytes) = self.blocking(read).await? else {
+                        break;
+                    };
                     let piece = Request::Piece(item.clone(), offset, bytes.into());
                     pair.call::<()>(piece).await?;
                 }
@@ -280,6 +289,13 @@ impl StationRunner {
                 self.collect(pair, &other, proof).await?;
                 pair.collected.notify_one();
                 lock(&pair.shortfall).note_progress(batch.holding());
+            }
+            // Each round brings again whatever the one before brought damaged.
+            if let Some(then) = last_round
+                .replace(began)
+                .filter(|_| batch == FileBatch::Proofs)
+            {
+                lock(&pair.shortfall).note_round(Holding::Proofs, then);
             }
         }
     }

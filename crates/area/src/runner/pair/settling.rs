@@ -91,7 +91,10 @@ impl StationRunner {
             true => pair.call(Request::Fates(open.clone())).await?,
             false => self.fates(client, open.clone()).await?,
         };
-        let (store, mut outcome) = (Store(self.around.disk.clone()), Ok(fates.len() == open.len()));
+        let (store, mut outcome) = (
+            Store(self.around.disk.clone()),
+            Ok(fates.len() == open.len()),
+        );
         for (name, is_named) in fates.into_iter().filter(|it| open.contains(&it.0)) {
             let (cycle, summary) = parse_name(&name).expect("it is a proof's");
             let archive = async {
@@ -121,7 +124,9 @@ impl StationRunner {
             let (cycle, summary) = parse_name(&name).context("it is no proof's name")?;
             if cycle < view.cycle.number {
                 match timeout_at(deadline, client.receive(&self.area, cycle)).await {
-                    Ok(Ok(delivery)) => _ = fates.insert(name, names(&delivery.part.basis, summary)),
+                    Ok(Ok(delivery)) => {
+                        _ = fates.insert(name, names(&delivery.part.basis, summary))
+                    }
                     Ok(Err(Error::NotFound(_))) => _ = fates.insert(name, false),
                     Ok(Err(error)) => tracing::debug!(cycle, "its schedule can't be read: {error}"),
                     Err(_) => break,

@@ -125,7 +125,13 @@ impl StationRunner {
         let (mut wanted, partner) = (Vec::new(), pair.partner());
         for _ in 0..MOST_CALLS {
             let own = self.kept.holdings();
-            let stock = pair.stock_of(&own, &pair.their_inventory());
+            let theirs = pair.their_inventory();
+            let stock = pair.stock_of(&own, &theirs);
+            // A feed that is quicker than the link would replace each document before it is asked for.
+            if wanted.iter().any(|it| own.is_retired(it)) {
+                let newer = own.lacking_in(&theirs).into_iter().map(|it| it.id);
+                wanted.extend(newer.filter(|it| !first::is_first(it)));
+            }
             let offer = Offer {
                 documents: own.batch(&wanted, BATCH_BYTES),
                 stock: stock.clone(),

@@ -268,7 +268,7 @@ async fn a_handover_neither_notes_a_document_ahead_of_the_standby_nor_passes_ove
 
     copies.active.put(OUTAGES, "id");
     let began = tokio::time::Instant::now();
-    pair.expect_handover();
+    pair.expect_handover(false);
     station.next_inputs(&noted).await;
     assert!(began.elapsed() >= state::TICK);
 }
