@@ -27,9 +27,13 @@ impl Holdings {
         let was_seen = high.context.bases.iter().any(|it| it.after == lower);
         let has_two_givers =
             Numbering::gave(lower) && Numbering::gave(higher) && !is_one_giver(lower, higher);
-        (has_two_givers && !was_seen && low.id.digest != high.id.digest).then(|| Conflict {
+        let holds = low.arrived + CLEARLY >= high.arrived;
+        // 0.6.0 noted nothing of what a giver had seen, so there only the arrivals can show a conflict.
+        let is_shown = holds || [low, high].iter().all(|it| !it.context.bases.is_empty());
+        let differ = low.id.digest != high.id.digest;
+        (has_two_givers && !was_seen && is_shown && differ).then(|| Conflict {
             above: high.id.name.clone(),
-            holds: low.arrived + CLEARLY >= high.arrived,
+            holds,
             cause: format!(
                 "{}: each copy was sent another while they were cut off, and no sender numbered \
                  them. Send the latest again",
