@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use proofs::uploader::ArchiveUploader;
 use station::Config;
 
 pub const CONFIG: &str = "config.toml";
@@ -18,6 +19,26 @@ pub fn read_config(area: &Path) -> Result<Config> {
         *path = area.join(&*path);
     }
     Ok(config)
+}
+
+/// Gives an area's `archive_store` all that its archive has. It blocks.
+pub fn empty_into_store(area: &Path) -> Result<()> {
+    // An area that could never start has nothing to give.
+    let Ok(mut config) = read_config(area) else {
+        return Ok(());
+    };
+    let Ok(holder) = config.registry.identity.holder() else {
+        return Ok(());
+    };
+    for store in config.archive_store.iter_mut() {
+        let paths = [
+            &mut store.folder,
+            &mut store.credentials,
+            &mut store.authority,
+        ];
+        (paths.into_iter().flatten()).for_each(|it| *it = area.join(&*it));
+    }
+    ArchiveUploader::finish(&holder.identity.name, config.upload_settings())
 }
 
 pub fn is_rehearsal(area: &Path) -> Option<bool> {

@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Machine, Membership, Seat};
-use crate::folders::{CONFIG, areas_but, is_rehearsal, is_spare, read_config};
+use crate::folders::{CONFIG, areas_but, empty_into_store, is_rehearsal, is_spare, read_config};
 use crate::parcel::{self, LEFT, RETIRED};
 use crate::peers::Lane;
 use crate::placement::Layout;
@@ -156,6 +156,9 @@ impl Machine {
         _ = blocking(move || read_config(&folder).map(|it| withdraw(&it, STOPPED))).await;
         self.change_copy(area, |it| it.failure = None);
         if order == Order::Retire {
+            let folder = self.folder.join(area);
+            let stored = blocking(move || empty_into_store(&folder)).await;
+            stored.context("its archive has yet to reach its archive_store")?;
             return self.put_away(area, RETIRED).await;
         }
         let mut views = self.peers.view.subscribe();

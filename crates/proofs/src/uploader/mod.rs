@@ -204,6 +204,17 @@ impl ArchiveUploader {
         }))
     }
 
+    /// Sends whatever the store lacks, and removes nothing. It is for an area that will never run again.
+    pub fn finish(area: &str, mut config: Settings) -> Result<()> {
+        config.archive_days = None;
+        let is_there = config.archive.is_some_and(Path::exists);
+        let Some(mut own) = Self::open(area, config)?.filter(|_| is_there) else {
+            return Ok(());
+        };
+        own.may_take_names = Box::new(|| false);
+        own.tidy()
+    }
+
     /// Works on a thread of its own, for as long as the result is kept. That says what is wrong.
     pub fn keep_uploading(mut self) -> Result<watch::Receiver<Option<String>>> {
         let faults = self.fault.subscribe();
