@@ -113,6 +113,8 @@ pub struct Machine {
     arrived: Notify,
     /// The areas whose folders are being made.
     unpacking: Mutex<BTreeSet<String>>,
+    /// Where it has sent each folder that had never run.
+    sent_off: std::sync::Mutex<BTreeMap<String, String>>,
     /// The orders that are on the disk.
     saved: Mutex<Arc<Orders>>,
     troubles: std::sync::Mutex<BTreeMap<&'static str, String>>,
@@ -284,6 +286,7 @@ impl Machine {
             secret: rand::random(),
             arrived: Notify::new(),
             unpacking: Mutex::default(),
+            sent_off: Default::default(),
             troubles: Default::default(),
             claims: Default::default(),
             name,

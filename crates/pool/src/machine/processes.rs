@@ -324,7 +324,17 @@ impl Machine {
         let (sent, (top, name)) = (send.await, names());
         let has_arrived = sent.is_ok();
         blocking(move || parcel::settle(&top, &name, has_arrived)).await?;
-        sent.inspect(|()| tracing::info!(area, "it starts on {machine}"))
+        sent?;
+        tracing::info!(area, "it starts on {machine}");
+        (self.sent_off.lock().expect("no holder panics")).insert(area.into(), machine.into());
+        Ok(())
+    }
+
+    /// The machine that has the folder which was put here for that area, if it was sent off.
+    pub(super) fn sent_to(&self, area: &str) -> Option<String> {
+        let is_here = self.report.borrow().copies.contains_key(area);
+        let sent_off = self.sent_off.lock().expect("no holder panics");
+        sent_off.get(area).filter(|_| !is_here).cloned()
     }
 
     pub(super) async fn post_parcel(

@@ -7,7 +7,7 @@ use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::Uri;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
 use futures::future::join_all;
 use protocol::pki::KeyFiles;
@@ -18,7 +18,8 @@ use super::Machine;
 use crate::folders::read_config;
 use crate::http::{self, Failure};
 use crate::routes::{
-    BEAT, COPIES, EVENTS, KEYS, MACHINES, ORDERS, PARCEL, REPORT, SPEED, SPEEDS, VIEW,
+    BEAT, COPIES, EVENTS, KEYS, MACHINES, ORDERS, PARCEL, RECOVER, REPORT, SPEED, SPEEDS, VIEW,
+    of_copy,
 };
 use crate::{Order, Orders, Speed, api, parcel};
 
@@ -129,7 +130,13 @@ async fn pass_on(
     Path((area, route)): Path<(String, String)>,
     request: Request,
 ) -> Result<Response, Failure> {
-    let mut inner = http::get(&format!("/{route}"));
+    let route = format!("/{route}");
+    // A backup from before an area's first start looks like a new area's folder.
+    if let Some(other) = machine.sent_to(&area).filter(|_| route == RECOVER) {
+        let request = http::post(&of_copy(&area, RECOVER), ());
+        return Ok(machine.peers.call(&other, request).await?.into_response());
+    }
+    let mut inner = http::get(&route);
     *inner.method_mut() = request.method().clone();
     *inner.body_mut() = request.into_body();
     let mut response = machine.send(&area, inner).await?;
