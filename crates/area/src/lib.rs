@@ -9,6 +9,7 @@ mod pooled;
 pub mod runner;
 mod turns;
 
+use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::sync::Arc;
@@ -35,6 +36,7 @@ pub use turns::pass_over;
 
 /// How long the local API runs on after a stop, to tell its subscribers of the withdrawal.
 const LAST_EVENTS: Duration = Duration::from_secs(1);
+const TRIM_EVERY: Duration = Duration::from_mins(1);
 /// How soon a copy in a pool tries the registry again, with whatever keys it then has.
 const AFTER_REFUSAL: Duration = Duration::from_secs(2);
 
@@ -45,7 +47,7 @@ pub const MOVED_AT_ONCE: usize = 8;
 pub fn run(config: Config, member: Option<Membership>) -> anyhow::Result<()> {
     // Even to withdraw outputs from such a folder would replace an input.
     config.check_outputs()?;
-    let config = config.anchored()?;
+    let config = config.anchored()?.with_default_archive();
     start(&config, member.as_ref()).inspect_err(|cause| withdraw(&config, &format!("{cause:#}")))
 }
 
@@ -104,6 +106,20 @@ pub async fn hand_over(mut config: Config, folder: &Path, limit: Duration) -> an
 /// As [`run`], within the caller's runtime and through any client.
 pub async fn serve(area: &str, client: &Client, config: &Config) -> anyhow::Result<()> {
     serve_as(area, client, config, None).await
+}
+
+async fn keep_trimming(config: &Config) -> Infallible {
+    let (Some(archive), Some(most)) = (&config.archive, config.archive_bytes) else {
+        return std::future::pending().await;
+    };
+    loop {
+        let archive = archive.clone();
+        let trim = move || proofs::trimming::trim(&archive, most);
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(trim).await {
+            tracing::warn!("its earliest proofs can't be removed: {error}");
+        }
+        tokio::time::sleep(TRIM_EVERY).await;
+    }
 }
 
 async fn serve_as(
@@ -203,6 +219,7 @@ async fn serve_as(
             never = answer_other => match never {},
             never = server.serve_locally() => match never {},
             never = report => match never {},
+            never = keep_trimming(config) => match never {},
             stop = upload_archive => stop,
         }
     };

@@ -4,4 +4,5 @@
 pub mod archive;
 pub mod pages;
 pub mod store;
+pub mod trimming;
 pub mod uploader;

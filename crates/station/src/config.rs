@@ -13,6 +13,8 @@ use protocol::Connection;
 use protocol::pair::LOCAL;
 use serde::{Deserialize, Serialize};
 
+const DEFAULT_ARCHIVE_BYTES: u64 = 250_000_000;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -24,6 +26,9 @@ pub struct Config {
     pub outputs: Option<PathBuf>,
     /// Where it keeps the inputs and proof of every summary that a schedule named.
     pub archive: Option<PathBuf>,
+    /// The most that it keeps there, if it is [`Config::with_default_archive`]'s.
+    #[serde(skip)]
+    pub archive_bytes: Option<u64>,
     /// How long a proof stays there once `archive_store` has it. Default: for ever.
     pub archive_days: Option<f64>,
     /// Default: one, and more while a summary is slow and cores are idle.
@@ -82,6 +87,19 @@ impl Config {
         Ok(self)
     }
 
+    /// An area that names no archive keeps its latest proofs in its state. Nobody audits a trial.
+    pub fn with_default_archive(mut self) -> Self {
+        if self.archive.is_none() && self.archive_store.is_none() && !self.trial {
+            self.archive = Some(self.state.join("archive"));
+            self.archive_bytes = Some(DEFAULT_ARCHIVE_BYTES);
+        }
+        self
+    }
+
+    pub fn keeps_every_proof(&self) -> bool {
+        self.archive.is_some() && self.archive_bytes.is_none()
+    }
+
     pub fn check_outputs(&self) -> anyhow::Result<()> {
         let outputs = outputs_folder(self);
         ensure!(
@@ -133,6 +151,7 @@ impl Config {
             state,
             outputs: None,
             archive: None,
+            archive_bytes: None,
             archive_days: None,
             archive_store: None,
             threads: None,

@@ -212,7 +212,7 @@ impl StationRunner {
             ("`gate_waits`", digest_of(&config.gate_waits)),
             ("`trial`", digest_of(&config.trial)),
             ("`max_age`", digest_of(&config.max_age)),
-            ("`archive`", digest_of(&config.archive.is_some())),
+            ("`archive`", digest_of(&config.keeps_every_proof())),
             ("`archive_days`", digest_of(&config.archive_days)),
             ("`archive_store`", digest_of(&config.archive_store)),
         ];

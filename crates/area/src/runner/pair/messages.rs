@@ -35,8 +35,9 @@ pub enum Request {
     Has(Vec<Id>),
     /// A document was sent to the standby. Answered with what to tell its sender.
     Judge(Id),
-    /// Every file that the standby should have. Answered with those that it lacks.
-    Offer(FileBatch, Vec<Item>),
+    /// Every file that the standby should have, and whether it must keep them for good. Answered with those
+    /// that it lacks.
+    Offer(FileBatch, Vec<Item>, bool),
     /// Part of a file, from this offset on.
     Piece(Item, u64, ByteBuf),
     /// The active copy's archive. Answered with the digests of the proofs that only the standby has.
@@ -233,7 +234,7 @@ impl Remote {
             Request::Compare(_) | Request::Describe(_) | Request::Read(..) => {
                 (FileBatch::Archive.name(), 0)
             }
-            Request::Offer(batch, _) => (batch.name(), 0),
+            Request::Offer(batch, ..) => (batch.name(), 0),
             Request::Piece(item, _, bytes) => (item.batch.name(), bytes.len()),
         };
         let bytes = postcard::to_extend(&(origin, request), Vec::with_capacity(room + 256))?;

@@ -119,7 +119,11 @@ impl StationRunner {
             Request::Read(item, span) => {
                 encode(self.blocking(move |it| it.read_piece(&item, span)).await)
             }
-            Request::Offer(batch, items) => encode(
+            // It would remove the earliest, and be sent them again.
+            Request::Offer(_, _, true) if self.config.archive_bytes.is_some() => {
+                encode::<()>(Err(anyhow!("its config has no archive")))
+            }
+            Request::Offer(batch, items, _) => encode(
                 self.blocking(move |it| it.take_offer(&pair, batch, items))
                     .await,
             ),

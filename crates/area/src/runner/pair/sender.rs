@@ -265,7 +265,9 @@ impl StationRunner {
                 let proofs = items.iter().filter(|it| !it.is_pack);
                 *lock(&pair.offered) = proofs.map(|it| it.name.clone()).collect();
             }
-            let lacking: Vec<Item> = pair.call(Request::Offer(batch, items)).await?;
+            let is_for_good = batch == FileBatch::Archive && self.config.keeps_every_proof();
+            let offer = Request::Offer(batch, items, is_for_good);
+            let lacking: Vec<Item> = pair.call(offer).await?;
             if lacking.is_empty() && owed.is_empty() {
                 return Ok(());
             }
