@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::pki::KeyFiles;
@@ -253,7 +253,22 @@ impl Machine {
             }
             _ => http::post(routes::HAND_OVER, ()),
         };
-        http::read(self.send(area, request).await?).await.map(drop)
+        let ask = async { http::read(self.send(area, request).await?).await.map(drop) };
+        let Step::Standby(machine) = step else {
+            return ask.await;
+        };
+        // The area ships to no other copy while it fills one, and gives that up when this call ends.
+        tokio::select! {
+            outcome = ask => outcome,
+            () = self.loses_copy(machine, area) => bail!("its copy there has gone"),
+        }
+    }
+
+    async fn loses_copy(&self, machine: &str, area: &str) {
+        let mut views = self.peers.view.subscribe();
+        let has_copy = |view: &View| view.is_up(machine) && view.copy(machine, area).is_some();
+        _ = views.wait_for(has_copy).await;
+        _ = views.wait_for(|it| !has_copy(it)).await;
     }
 
     /// A copy that the area has left behind may be the stolen one, so only the named standby gets them.
