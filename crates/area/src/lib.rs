@@ -182,7 +182,8 @@ async fn serve_as(
         match &door {
             Some((link, listener, _)) => tokio::select! {
                 never = link.serve(listener, |it| server.answer(it)) => never,
-                never = link.keep_renewed(|| station.partner()) => never,
+                never = link.keep_renewed(station.is_pooled(), || station.partner()) => never,
+                never = station.leave_renewal_to_active(client) => never,
             },
             None => std::future::pending().await,
         }

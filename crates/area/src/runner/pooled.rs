@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use pool::{Outputs, Standing};
+use protocol::Client;
 use station::outputs;
 use station::state::State;
 use station::status::STANDBY;
 use tokio::sync::watch;
 
-use super::pair::{Counting, Pair, Place, Whereabouts};
+use super::pair::{Counting, Pair, Place, Role, Whereabouts};
 use super::{StationRunner, lock};
 
 /// How long something may be on its way to a standby that counts as up to date.
@@ -37,6 +38,22 @@ impl StationRunner {
         match self.pool_place() {
             Some(place) => place.keep_saved(&self.around.disk).await,
             None => std::future::pending().await,
+        }
+    }
+
+    pub(crate) fn is_pooled(&self) -> bool {
+        self.pool_place().is_some()
+    }
+
+    /// The registry lets a key have two lines of renewals, and a copy that left would take one with it.
+    pub(crate) async fn leave_renewal_to_active(&self, client: &Client) -> Infallible {
+        let Ok((pair, _)) = self.pooled() else {
+            return std::future::pending().await;
+        };
+        let mut roles = pair.role.subscribe();
+        loop {
+            client.defer_renewal(!matches!(*roles.borrow_and_update(), Role::Active { .. }));
+            _ = roles.changed().await;
         }
     }
 

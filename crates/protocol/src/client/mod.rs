@@ -25,7 +25,7 @@ mod vetting;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -101,6 +101,7 @@ pub struct Client {
     revision: Arc<AtomicU64>,
     /// Rung as each heartbeat is sent.
     beats: Arc<tokio::sync::Notify>,
+    defers_renewal: Arc<AtomicBool>,
 }
 
 impl Client {
@@ -144,13 +145,22 @@ impl Client {
             );
         }
         let transport = Arc::new(Vetted::new(connection, renews)?);
+        let defers_renewal = transport.defers_renewal();
         let name = connection.identity.holder()?.identity.name;
         let history = connection.history.as_ref();
         let history = history
             .map(|path| History::file(path, &name, connection.sync_history))
             .transpose()?;
         let addresses = connection.replicas.clone();
-        Ok(Self::new(transport, addresses, history, rand::random()))
+        Ok(Self {
+            defers_renewal,
+            ..Self::new(transport, addresses, history, rand::random())
+        })
+    }
+
+    /// While it does, it leaves the renewal of its certificate to another copy, unless that is late.
+    pub fn defer_renewal(&self, defers: bool) {
+        self.defers_renewal.store(defers, Relaxed);
     }
 
     /// A client over any transport. `seed` decides all its random choices, and must differ from
@@ -169,6 +179,7 @@ impl Client {
             drafted: Arc::default(),
             revision: Arc::default(),
             beats: Arc::default(),
+            defers_renewal: Arc::default(),
         }
     }
 

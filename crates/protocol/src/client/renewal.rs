@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// A renewal of 0.4.0 is also due if a restore has lost its record, and the first key can endorse the
 /// next. So it asks until a replica says that it isn't, which sets `is_on_record`.
 pub async fn renew_if_due(
-    credentials: Credentials,
+    (credentials, defers): (Credentials, bool),
     is_on_record: &AtomicBool,
     transport: &dyn Transport,
     seen: Expected,
@@ -29,7 +29,8 @@ pub async fn renew_if_due(
     let may_be_lost = !is_on_record.load(Relaxed);
     let prepare = move || {
         let holder = credentials.holder()?;
-        let is_due = holder.is_due_for_renewal(crate::clock::now());
+        let now = crate::clock::now();
+        let is_due = holder.is_due_for_renewal(now) && (!defers || holder.is_late_to_renew(now));
         let asks = is_due
             || may_be_lost
                 && holder.lacks_endorsement()

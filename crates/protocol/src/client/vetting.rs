@@ -55,6 +55,8 @@ struct Enquirer {
     revoked: Revoked,
     roster: Mutex<Roster>,
     renews: bool,
+    /// As [`super::Client::defer_renewal`].
+    defers: Arc<AtomicBool>,
     /// Why a renewal last failed, so that each cause is logged once.
     unrenewed: Mutex<String>,
     is_on_record: AtomicBool,
@@ -86,6 +88,10 @@ impl Vetted {
             ..Enquirer::new(dialler()?, roster)
         };
         Ok(Self::of(enquirer, dialler()?))
+    }
+
+    pub(super) fn defers_renewal(&self) -> Arc<AtomicBool> {
+        self.enquirer.defers.clone()
     }
 
     /// One with no keys, which only follows the cluster's members.
@@ -220,6 +226,7 @@ impl Enquirer {
             revoked: Revoked::default(),
             roster: Mutex::new(roster),
             renews: false,
+            defers: Arc::default(),
             unrenewed: Mutex::default(),
             is_on_record: AtomicBool::new(false),
         }
@@ -285,7 +292,14 @@ impl Enquirer {
         };
         let roster = self.roster().clone();
         let (seen, members) = (roster.expected(), roster.members);
-        let renewal = renew_if_due(keys, &self.is_on_record, &*self.transport, seen, members);
+        let defers = self.defers.load(std::sync::atomic::Ordering::Relaxed);
+        let renewal = renew_if_due(
+            (keys, defers),
+            &self.is_on_record,
+            &*self.transport,
+            seen,
+            members,
+        );
         if let Err(error) = renewal.await {
             let cause = format!("{error:#}");
             let last = &mut *self.unrenewed.lock().expect("no holder panics");

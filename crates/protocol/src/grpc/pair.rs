@@ -132,18 +132,24 @@ impl Link {
 
     /// Gives this copy's key to the one at `address` whenever that has failed to renew its own. The
     /// registry can't tell a copy on an old disk from a thief, but the config file names its address.
-    pub async fn keep_renewed(&self, address: impl Fn() -> Option<String>) -> Infallible {
+    ///
+    /// Copies that `share` one line of renewals give each at once.
+    pub async fn keep_renewed(
+        &self,
+        share: bool,
+        address: impl Fn() -> Option<String>,
+    ) -> Infallible {
         loop {
             sleep(LOOK_AT_KEYS_EVERY).await;
             if let Some(address) = address()
-                && let Err(error) = self.offer_keys(&address).await
+                && let Err(error) = self.offer_keys(&address, share).await
             {
                 tracing::debug!("the other copy's certificate is unknown: {error:#}");
             }
         }
     }
 
-    async fn offer_keys(&self, address: &str) -> Result<()> {
+    async fn offer_keys(&self, address: &str, share: bool) -> Result<()> {
         let (tls, keys) = (self.tls.current(), self.credentials.clone());
         let read = move || anyhow::Ok((keys.holder()?, pki::read_private(&keys.identity())?));
         let (holder, identity) = spawn_blocking(read).await??;
@@ -154,8 +160,8 @@ impl Link {
         let connector = tls.0.with_alpn(vec![KEYS_PROTOCOL.into()]);
         let stream = limited(connector.connect("pair".try_into()?, stream)).await?;
         let other = super::tls::holder(stream.get_ref().1)?;
-        // That is after it was due to renew, and before anyone is warned.
-        if other.left_at(crate::clock::now()) < other.life() / 3 && other.expires < holder.expires {
+        if (share || other.is_late_to_renew(crate::clock::now())) && other.expires < holder.expires
+        {
             let [own, theirs] = passwords(tls.2, stream.get_ref().1)?;
             let mut stream = self.greet(Box::new(stream), own, theirs).await?;
             send(&mut stream, identity.as_bytes()).await?;

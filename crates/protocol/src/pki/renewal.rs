@@ -88,6 +88,11 @@ impl Caller {
         self.is_renewable() && self.left_at(now) < self.life() / 2
     }
 
+    /// That is after it was due, and before anyone is warned.
+    pub(crate) fn is_late_to_renew(&self, now: Timestamp) -> bool {
+        self.left_at(now) < self.life() / 3
+    }
+
     /// Whether it is a renewal as 0.4.0 asked for them. Only the log's record shows that it is true.
     pub fn lacks_endorsement(&self) -> bool {
         (self.renewal.as_ref()).is_some_and(|it| it.endorser.is_none())
