@@ -64,6 +64,8 @@ impl<S: Site> Agent<'_, S> {
                     super::watch_disk(self.site, "archive", self.site.archive(cycle, private))
                         .await?
                 }
+                // The other copy made it, and has sent it.
+                None if self.site.has_archived(cycle).await => {}
                 None => tracing::error!(cycle, "a proof was lost before it could be archived"),
             }
         }

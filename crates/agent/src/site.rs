@@ -368,6 +368,11 @@ pub trait Site: Send + Sync {
         async { Ok(()) }
     }
 
+    /// Whether it has kept one for that cycle.
+    fn has_archived(self: &Arc<Self>, _cycle: u64) -> impl Future<Output = bool> + Send {
+        async { false }
+    }
+
     /// Whatever only those proofs needed can go too.
     fn proofs_removed(&self) {}
 

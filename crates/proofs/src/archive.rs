@@ -100,7 +100,7 @@ pub fn keep(
     disk::mark(archive, &owner(area))?;
     in_turn(archive, || {
         copy_pages(pages, archive.join(PAGES), cycle, private)?;
-        let (disk, name) = (RealDisk::open(archive)?, format!("cycle-{cycle}.proof"));
+        let (disk, name) = (RealDisk::open(archive)?, name_of(cycle));
         file(&disk, &name, private)
     })
 }
@@ -194,6 +194,10 @@ pub fn pruned(archive: &Path) -> io::Result<BTreeSet<Digest>> {
 pub fn note_pruned(disk: &dyn Disk, Digest(proof): Digest) -> io::Result<()> {
     let end = disk.length(PRUNED)?.unwrap_or(0);
     disk.write(PRUNED, end - end % proof.len() as u64, &proof)
+}
+
+pub fn name_of(cycle: u64) -> String {
+    format!("cycle-{cycle}.proof")
 }
 
 pub fn is_proof(name: &str) -> bool {

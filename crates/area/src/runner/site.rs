@@ -527,6 +527,12 @@ impl Site for StationRunner {
         Ok(())
     }
 
+    async fn has_archived(self: &Arc<Self>, cycle: u64) -> bool {
+        let name = proofs::archive::name_of(cycle);
+        let has = move |it: &Self| it.config.archive.iter().any(|it| it.join(&name).exists());
+        self.blocking(has).await
+    }
+
     fn proofs_removed(&self) {
         self.solver.tidy();
         self.pair.iter().for_each(|it| it.proofs.send_replace(()));

@@ -186,8 +186,12 @@ fn known(view: &View, machine: Option<String>) -> Result<String> {
 
 /// An area that is awaited, with whatever is known to be wrong with it.
 fn awaited(view: &View, area: &str, usual: &str) -> String {
-    let trouble = pool::AreaState::of(view, area).trouble;
-    format!("{area}: {}", trouble.as_deref().unwrap_or(usual))
+    let has_obstacle = (view.copies(area)).any(|it| view.is_up(it.0) && it.1.obstacle.is_some());
+    match pool::AreaState::of(view, area).trouble {
+        Some(trouble) if has_obstacle => format!("{area}: {trouble}"),
+        Some(trouble) => format!("{area}: {usual}, and its status says: {trouble}"),
+        None => format!("{area}: {usual}"),
+    }
 }
 
 impl Pool {
