@@ -90,6 +90,7 @@ The [docs](../README.md) describe the present.
 | | [standby](standby.md) | A second machine, and what a copy does that can't know whether it is active |
 | | [standby-inputs](standby-inputs.md) | Which of two copies has the newer inputs |
 | | [pool](pool.md) | An operator's areas as one pool of machines |
+| | [handover-under-load](handover-under-load.md) | How a handover ends though a feed never pauses |
 | | [last-resort](last-resort.md) | Which outputs may stay when a store's charge is in doubt |
 | | [gateway](gateway.md) | Which side controls which data, and what vouches for a valid output |
 | | [live-inputs](live-inputs.md) | How outputs are guarded against new and bad input |

@@ -29,8 +29,7 @@ All those whose accounts say "No release has it", and the pacing of edited sched
 | Lists | `Rows::fill` ignores units. `ties.csv` ignores its lot's fate. With over 16 refused `ties.csv`, the oldest one's tie may be forgotten |
 | | An area has no alarm for a list that went ahead of a refused network |
 | | A `unit` of `kW_AC` is refused, but a `state` of `OS` passes as a region |
-| Copies | A leaving copy doesn't pass on its points. Removing a tie from a pair's configs in turns blocks the handover |
-| | Seen once: a retired area's last proof had not reached its store when `pool retire` ran 5 s later |
+| Copies | Removing a tie from a pair's configs in turns blocks the handover |
 | | No role has been run with each of its disks hung in turn |
 | Registry | A crowded client may take 10 s to leave a hung replica. Retries at a full disk use up an area's allowance |
 | | Areas may drop the running period's lawful schedule at `confirm-leap` |

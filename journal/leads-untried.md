@@ -11,8 +11,7 @@ Testers and developers, all models, left these. None has been shown to break a p
 | Replicas | With 3,800 areas, both schedulers usually publish, and [may swap roles](national-exchange.md#left) meanwhile | Seen |
 | Area | Verifying a large mesh after a wholly new forecast proves up to 95 periods, and is untimed | Reading |
 | Optimiser | On `case60_c` with ramps, Ipopt secured three trips that an `optimal` period left | Seen once. Over four periods with ramps of 3% it didn't recur: two trips were left, and solving each period alone within its neighbours' ramps left the same number. Ipopt wasn't run |
-| Pool | A new standby's machine came back empty while it was being filled. The area then answered only 202 for a minute, and `drain --empty` gave up, before it recovered by itself | Seen once |
-| | On hosts that lost 40% of their time, bulk deliveries got 503 for live areas | Seen in one national run |
+| Pool | On hosts that lost 40% of their time, bulk deliveries got 503 for live areas | Seen in one national run |
 | | Three messages mislead: "a proof was lost" though both archives have it, "began with another" at a replaced copy, and `pool move` naming an unrelated warning as its obstacle | Seen |
 | | Renewal of a certificate after both copies have moved, and a registry that is restored under a pool | Not tried |
 | Fetching | If both schedulers' links fall to 3 Mbit/s with 35 MB on their way, small areas can still fall back at that gate. [At 10 Mbit/s none does](bugs/link-thins-after-fast-fetch.md) | Seen in one run of two |

@@ -14,6 +14,11 @@ fn is_one_giver(one: Revision, other: Revision) -> bool {
     one.amendment / Numbering::AMENDMENTS == other.amendment / Numbering::AMENDMENTS
 }
 
+/// One that was inferred after an upgrade has the document itself among those that came before it.
+fn has_own_basis(document: &Document) -> bool {
+    (document.context.bases.iter()).any(|it| it.after < document.id.name.revision)
+}
+
 impl Holdings {
     /// The conflict between the highest that is held and one that is `brought` by the other copy.
     fn rivalry(&self, brought: &Document, other_had: impl Fn(&Id) -> bool) -> Option<Conflict> {
@@ -29,7 +34,7 @@ impl Holdings {
             Numbering::gave(lower) && Numbering::gave(higher) && !is_one_giver(lower, higher);
         let holds = low.arrived + CLEARLY >= high.arrived;
         // 0.6.0 noted nothing of what a giver had seen, so there only the arrivals can show a conflict.
-        let is_shown = holds || [low, high].iter().all(|it| !it.context.bases.is_empty());
+        let is_shown = holds || has_own_basis(low) && has_own_basis(high);
         let differ = low.id.digest != high.id.digest;
         (has_two_givers && !was_seen && is_shown && differ).then(|| Conflict {
             above: high.id.name.clone(),

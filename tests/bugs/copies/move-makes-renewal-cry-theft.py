@@ -1,6 +1,6 @@
 """An area that moves between two renewals of its certificate is not taken for a stolen key.
 
-Its certificate lasts two hours, and the clocks are put forward to each renewal. Between the two, the area gets
+Its certificate lasts a day, and the clocks are put forward to each renewal. Between the two, the area gets
 another standby. In the control it keeps the first.
 """
 
@@ -10,7 +10,7 @@ from harness import CONTROL, TOP, main, until
 from harness.pool import Pool
 from harness.pooled import homes
 
-AREA, LIFE_S = "a001", 7200
+AREA, LIFE_S = "a001", 86400
 
 
 def set_clocks(ahead_s):
@@ -23,9 +23,7 @@ def check():
     os.environ["FLEXGATE_CLOCK_OFFSET_FILE"] = str(TOP / "offset")
     x, identity, keys = Pool(3, 1, buses="30"), f"area:{AREA}", TOP / "m1" / AREA / "keys"
     x.flexgate("admin", "request", identity, "--keys", keys, "--out", "new.csr")
-    x.flexgate(
-        "admin", "sign", identity, "new.csr", "--ca=ca", "--out=new.crt", "--days", LIFE_S / 86400
-    )
+    x.flexgate("admin", "sign", identity, "new.csr", "--ca=ca", "--out=new.crt", "--days=1")
     x.flexgate("admin", "accept", "new.crt", "--keys", keys)
     x.start(*x.machines)
     x.settle()

@@ -40,7 +40,9 @@ def check():
     is_over.set()
     feeder.join()
     last = max((n for n, it in answers.items() if it.result()[0] in (200, 202)), default=0)
-    has_last = lambda: all(in_force(pool, it, AREA, "outages.csv") == text(last) for it in pool.machines)
+    has_last = lambda: all(
+        in_force(pool, it, AREA, "outages.csv") == text(last) for it in pool.machines
+    )
     is_kept = CONTROL or bool(until(has_last, 60))
     return moved == 4 and not follower.gaps and is_kept, (
         f"it moved {moved} times, with {len(follower.gaps)} gaps; both copies have list {last}: {is_kept}; "

@@ -27,7 +27,10 @@ def check():
     x.settle()
     x.pool(first, "move", AREA, first)
     says_lost = until(lambda: "a proof was lost" in (TOP / f"{first}.log").read_text(), 5)
-    return not says_lost, f"both archives have {name}, and it says that it is lost: {bool(says_lost)}"
+    return (
+        not says_lost,
+        f"both archives have {name}, and it says that it is lost: {bool(says_lost)}",
+    )
 
 
 main(check)
