@@ -288,6 +288,7 @@ impl Site for StationRunner {
         self.has_homes.store(note.homes.is_some(), Relaxed);
         self.pool_place().inspect(|it| it.hear(note.homes.clone()));
         self.post.send(Event::Noted(note));
+        self.look_for_verdicts();
     }
 
     async fn next_inputs(self: &Arc<Self>, noted: &[u8]) -> Vec<u8> {

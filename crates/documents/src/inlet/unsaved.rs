@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::MutexGuard;
@@ -39,6 +40,19 @@ impl Inlet {
     pub(super) async fn received(&self) -> Holdings {
         _ = timeout(OVERDUE, self.kept.settled()).await;
         let unsaved = self.unsaved.borrow().clone();
+        self.holdings_with(unsaved)
+    }
+
+    /// What is kept, and what is shown to the role though it isn't. Another copy needs both.
+    pub fn shown(&self) -> Arc<Holdings> {
+        let overdue = self.troubles.borrow().unsaved.clone();
+        match overdue.is_empty() {
+            true => self.kept.holdings(),
+            false => self.holdings_with(overdue).into(),
+        }
+    }
+
+    fn holdings_with(&self, unsaved: Vec<Document>) -> Holdings {
         let mut all = Holdings::clone(&self.kept.holdings());
         for document in unsaved {
             if !all.knows(&document.id) {

@@ -132,6 +132,14 @@ impl StationRunner {
         strays(&self.inlet().troubles().borrow(), &self.config)
     }
 
+    /// A copy that can't save a verdict gives it only by its note.
+    pub(super) fn look_for_verdicts(&self) {
+        let own = self.kept.holdings();
+        if own.documents().any(|it| !own.is_accepted(&it.id)) {
+            self.intake.heard.send_replace(());
+        }
+    }
+
     /// Only the active copy does. One that is alone needn't wait to hear that it is.
     fn may_judge(&self) -> bool {
         self.pair.is_none() || self.horizon.borrow().is_active

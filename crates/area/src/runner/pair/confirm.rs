@@ -67,7 +67,7 @@ impl StationRunner {
                 if let Some(pair) = self.pair.as_ref().filter(|_| own.cited() != noted.cited()) {
                     let cited = own.cited().iter();
                     let cited = Vec::from_iter(cited.map(|it| Name::new(&it.file, it.revision)));
-                    pair.await_sharing(&cited, &self.kept.holdings()).await;
+                    pair.await_sharing(&cited, &self.inlet().shown()).await;
                     *lock(&pair.noted) = cited;
                 }
                 *lock(&note_requests.sent) = (wished, own.homes.clone());

@@ -225,7 +225,7 @@ impl StationRunner {
 
     /// The active copy asks the other what it lacks of this one's manifest.
     pub(super) async fn survey(self: &Arc<Self>, pair: &Pair) -> Result<Vec<Gap>> {
-        let (partner, holdings) = (pair.partner(), self.kept.holdings());
+        let (partner, holdings) = (pair.partner(), self.inlet().shown());
         // It doesn't list its state, since a disk that hangs is a reason to hand over.
         let proofs = lock(&pair.offered).clone();
         let own = self

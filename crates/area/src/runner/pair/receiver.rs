@@ -182,7 +182,7 @@ impl StationRunner {
             freshness: pair.freshness(),
             time: self.horizon.borrow().clock.time(self.now()),
             lag: (pair.lack(counting).map(|it| it.text))
-                .or_else(|| pair.lack_of_noted(&self.kept.holdings())),
+                .or_else(|| pair.lack_of_noted(&self.inlet().shown())),
             named: status.incarnation,
             saved_in: status.saved.as_ref().map(|it| it.cycle),
             proved: proved.filter(|it| pair.check_waiting().is_err() || lock(&pair.stock).has(*it)),

@@ -178,7 +178,8 @@ impl StationRunner {
         let (mut is_whole, mut shared_at) = (true, Instant::now());
         loop {
             notes.mark_unchanged();
-            let has_news = pair.has_news(&holdings.borrow_and_update().clone());
+            holdings.mark_unchanged();
+            let has_news = pair.has_news(&self.inlet().shown());
             let count = pair.updates_sent.fetch_add(1, Relaxed) + 1;
             let update = async {
                 if is_whole || has_news || shared_at.elapsed() >= SHARE_EVERY {

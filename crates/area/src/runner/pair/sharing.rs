@@ -101,7 +101,8 @@ impl StationRunner {
     pub(super) async fn keep_sharing(self: &Arc<Self>, pair: &Pair) -> Infallible {
         let (mut holdings, mut heard) = (self.kept.watch(), pair.heard.subscribe());
         loop {
-            let own = holdings.borrow_and_update().clone();
+            holdings.mark_unchanged();
+            let own = self.inlet().shown();
             let is_due = (heard.borrow_and_update().iter()).all(|it| it.lacks_some_of(&own));
             if is_due && self.share(pair).await.is_err() {
                 sleep(TICK).await;
@@ -124,7 +125,7 @@ impl StationRunner {
     pub(super) async fn share(self: &Arc<Self>, pair: &Pair) -> Result<()> {
         let (mut wanted, partner) = (Vec::new(), pair.partner());
         for _ in 0..MOST_CALLS {
-            let own = self.kept.holdings();
+            let own = self.inlet().shown();
             let theirs = pair.their_inventory();
             let stock = pair.stock_of(&own, &theirs);
             // A feed that is quicker than the link would replace each document before it is asked for.
