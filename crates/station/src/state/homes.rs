@@ -19,8 +19,14 @@ pub struct Homes {
 }
 
 /// As 0.6.0 stored them.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct EarlierHomes(u64, String, Option<String>);
+
+impl From<&Homes> for EarlierHomes {
+    fn from(homes: &Homes) -> Self {
+        Self(homes.number, homes.active.clone(), homes.standby.clone())
+    }
+}
 
 impl From<EarlierHomes> for Homes {
     fn from(EarlierHomes(number, active, standby): EarlierHomes) -> Self {

@@ -10,11 +10,22 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::Digest;
 
+use super::{EarlierHomes, Homes};
 use crate::record::Carriers;
 use crate::telecontrol::{LastMove, NotedMove};
 
-/// No note of an earlier release begins so.
-const FORMAT: &[u8] = b"note 3\n";
+/// No note of a release before 0.6.0 begins so.
+const FORMAT: &[u8] = b"note 2\n";
+
+/// All that 0.6.0 reads and writes. A standby of that release may take over, and would replace a note that it
+/// can't read. So whatever is new follows this, as the [`Tail`].
+type Head = (
+    Vec<Citation>,
+    Option<LastMove>,
+    Carriers,
+    Option<EarlierHomes>,
+);
+type Tail = (Option<NotedMove>, Option<Homes>);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Note {
@@ -23,7 +34,7 @@ pub struct Note {
     pub points: Option<NotedMove>,
     pub carriers: Carriers,
     /// Only in a pool. The station leaves these to its runner.
-    pub homes: Option<super::Homes>,
+    pub homes: Option<Homes>,
 }
 
 /// A document that has been in use.
@@ -100,12 +111,35 @@ impl Citation {
 
 impl Note {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, FORMAT.to_vec()).expect("it is plain data")
+        let homes = self.homes.as_ref().map(Into::into);
+        let head: Head = (
+            self.cited.clone(),
+            self.last_move(),
+            self.carriers.clone(),
+            homes,
+        );
+        let tail: Tail = (self.points.clone(), self.homes.clone());
+        postcard::to_extend(&(head, tail), FORMAT.to_vec()).expect("it is plain data")
+    }
+
+    fn from_parts(bytes: &[u8]) -> Option<Self> {
+        let ((cited, last_move, carriers, homes), tail) =
+            postcard::take_from_bytes::<Head>(bytes).ok()?;
+        let (points, homes): Tail = match tail {
+            [] => (last_move.map(Into::into), homes.map(Into::into)),
+            _ => postcard::from_bytes(tail).ok()?,
+        };
+        Some(Self {
+            cited,
+            points,
+            carriers,
+            homes,
+        })
     }
 
     pub fn decode(bytes: &[u8]) -> Self {
         let note = match bytes.strip_prefix(FORMAT) {
-            Some(rest) => postcard::from_bytes(rest).ok(),
+            Some(rest) => Self::from_parts(rest),
             None if bytes.is_empty() => Some(Self::default()),
             None => earlier::decode(bytes),
         };

@@ -10,17 +10,7 @@ use summary::Digest;
 use super::{Citation, Note, shortened};
 use crate::inputs::FORECAST;
 use crate::record::Carriers;
-use crate::state::EarlierHomes;
 use crate::telecontrol::LastMove;
-
-/// How 0.6.0's began, and what followed.
-const SECOND_FORMAT: &[u8] = b"note 2\n";
-type Second = (
-    Vec<Citation>,
-    Option<LastMove>,
-    Carriers,
-    Option<EarlierHomes>,
-);
 
 /// All that 0.4.0 wrote. 0.5.0 wrote it too, and then the [`Rest`].
 type Tags = BTreeMap<String, (Timestamp, Digest)>;
@@ -51,15 +41,6 @@ fn first(file: String, tag: Digest) -> Citation {
 }
 
 pub fn decode(bytes: &[u8]) -> Option<Note> {
-    if let Some(rest) = bytes.strip_prefix(SECOND_FORMAT) {
-        let (cited, points, carriers, homes) = postcard::from_bytes::<Second>(rest).ok()?;
-        return Some(Note {
-            cited,
-            points: points.map(Into::into),
-            carriers,
-            homes: homes.map(Into::into),
-        });
-    }
     let (tags, rest) = postcard::take_from_bytes::<Tags>(bytes).ok()?;
     let (_, points, _, carriers) = postcard::from_bytes::<Rest>(rest).unwrap_or_default();
     Some(Note {
@@ -81,6 +62,7 @@ pub fn unreadable() -> Note {
 
 #[cfg(test)]
 mod tests {
+    use super::super::{FORMAT, Head};
     use super::*;
 
     #[derive(serde::Serialize)]
@@ -100,13 +82,16 @@ mod tests {
         points.note_move(3, Timestamp::UNIX_EPOCH, None);
         let cited = vec![first(FORECAST.into(), Digest::of(b"salted"))];
         let carriers = Carriers::default().with("gateway", 3);
-        let parts: Second = (cited.clone(), points.last_move, carriers.clone(), None);
-        let note = Note::decode(&postcard::to_extend(&parts, SECOND_FORMAT.to_vec()).unwrap());
+        let parts: Head = (cited.clone(), points.last_move, carriers.clone(), None);
+        let note = Note::decode(&postcard::to_extend(&parts, FORMAT.to_vec()).unwrap());
         assert!(
             note.last_move() == points.last_move
                 && note.carriers == carriers
                 && note.cited == cited
         );
+        let own = note.encode();
+        assert!(postcard::from_bytes::<Head>(own.strip_prefix(FORMAT).unwrap()).unwrap() == parts);
+        assert!(Note::decode(&own) == note);
     }
 
     #[test]
