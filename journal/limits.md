@@ -6,6 +6,7 @@
 | --- | --- |
 | Balanced networks, with one interface each | The brief asks for one (P, Q) exchange an area, and MATPOWER and pandapower's balanced tables say nothing of phases. Equipment whose law the file doesn't give can't be proved |
 | A proof is only as true as its inputs | The area measures no flow inside its network, so a wrong file or forecast looks just like a right one |
+| An old answer can be read while its process is stopped | It must stay for its first sender, and an upload changes no other file: [old-ack-confirms-other-bytes](bugs/old-ack-confirms-other-bytes.md) |
 | Stores share a few energy columns | The exact set of many stores has facets for every subset of the 96 periods, and a column for each store would show the area's devices. Any small set must leave some out. [Losing nearly all](bugs/weak-network-wastes-stores.md) is a bug all the same |
 | Replicas that are all rolled back whole | Every byte that they hold is as it once was, so only a client that saw something later can tell |
 | The registry can't check a proof, a reading or a result | A proof is about the area's network, which must not leave the area. A reading comes from a meter that only the area sees. Whatever message an honest area could send, a dishonest one can too. So the registry bounds the harm by the enrolment, and each summary commits to its inputs and proof for a later audit |

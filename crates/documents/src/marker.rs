@@ -22,6 +22,8 @@ pub struct Ready {
     pub document: Document,
     /// The entries that its marker lists.
     lot: Vec<String>,
+    /// Whether an earlier try's 200 or 202 lay beside it for so long that its sender may have read that.
+    pub(crate) may_seem_taken: bool,
 }
 
 pub(crate) fn of_lot(entries: &[String]) -> io::Result<Vec<u8>> {
@@ -65,6 +67,7 @@ impl Ready {
             entry,
             document,
             lot,
+            may_seem_taken: false,
         }))
     }
 

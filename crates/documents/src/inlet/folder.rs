@@ -11,7 +11,7 @@ use disk::{Disk, offload};
 use tokio::time::Instant;
 
 use super::acks::{self, Acks};
-use super::strays::Strays;
+use super::strays::{Strays, misanswered};
 use super::{Errand, Inlet, request};
 use crate::{ACK, Answer, Document, Holdings, MARKER, Name, Ready, Sent, check_size};
 
@@ -19,6 +19,8 @@ use crate::{ACK, Answer, Document, Holdings, MARKER, Name, Ready, Sent, check_si
 const MEND_EVERY: Duration = Duration::from_secs(2);
 /// How long a marker may lack its document before that is a fault.
 const MARKER_PATIENCE: Duration = Duration::from_secs(10);
+/// A running process removes an earlier try's answer within this time of the marker.
+const PROMPTLY: Duration = Duration::from_secs(3);
 /// The most that one look reads before it keeps them.
 const BATCH_BYTES: usize = 256 << 20;
 /// Readings are kept so many at a time. A look that has spent this long on them leaves the rest to the next.
@@ -210,6 +212,7 @@ impl Inlet {
         };
         let (span, entry) = ((folder.looked, self.role.now()), entry.to_owned());
         let lone = folder.lone_markers.get(&entry).map(|it| it.1);
+        let held = self.kept.holdings();
         offload(self.kept.disk(), move |disk| {
             // A listing has no links, whose files are whole when their share comes back.
             let is_early = lone.is_some()
@@ -217,7 +220,7 @@ impl Inlet {
                 && disk.list("")?.contains(&entry);
             Ok(match is_early {
                 true => Marked::Early,
-                false => read(disk, &entry, name, span),
+                false => read(disk, &entry, name, span, &held),
             })
         })
         .await
@@ -338,17 +341,20 @@ impl Inlet {
             self.lanes.unanswered().insert(id.clone());
             self.start(Errand::Acknowledge { entry, id });
         }
-        for (
-            Ready {
-                entry, document, ..
-            },
-            answer,
-        ) in refused
-        {
+        for (ready, answer) in refused {
             self.save_conflicts().await?;
+            let (entry, id) = (ready.entry, ready.document.id);
+            // Its sender may never send it again, so it stays, as a stray. Readings age by themselves.
+            let stays = ready.may_seem_taken
+                && holdings.check_name(&id).is_err()
+                && !self.kept.rules().is_reading(&id.name.file);
             let close = move |disk: &dyn Disk| {
+                if stays {
+                    acks::write(disk, &entry, &Answer::Conflict(misanswered(&entry)))?;
+                    return disk.remove(&format!("{entry}{MARKER}"));
+                }
                 acks::write(disk, &entry, &answer)?;
-                acks::clear(disk, &entry, &document.id)
+                acks::clear(disk, &entry, &id)
             };
             offload(self.kept.disk(), close).await?;
         }
@@ -362,6 +368,7 @@ fn read(
     entry: &str,
     name: Name,
     span: (Option<SystemTime>, SystemTime),
+    held: &Holdings,
 ) -> Marked {
     let (looked, now) = span;
     let read = || {
@@ -377,15 +384,18 @@ fn read(
         let Some(document) = disk.read(entry)?.map(|it| Document::new(name, it, arrived)) else {
             return Ok(Marked::Missing(marked));
         };
-        let ready = Ready::read(disk, entry, document, written)?;
+        let mut ready = Ready::read(disk, entry, document, written)?;
         // The answer to an earlier try must not pass for this one's. One that waits for its lot keeps its 503.
         let ack = format!("{entry}{ACK}");
-        let is_put_off = || matches!(disk.read(&ack), Ok(Some(it)) if it.starts_with(b"503"));
-        if ready
-            .as_ref()
-            .is_some_and(|it| it.is_alone() || !is_put_off())
-        {
-            _ = disk.remove(&ack);
+        if let Some(ready) = &mut ready {
+            let earlier = disk.read(&ack).ok().flatten().unwrap_or_default();
+            let has_waited = looked.is_none() || arrived + PROMPTLY < now;
+            ready.may_seem_taken = has_waited && earlier.starts_with(b"2");
+            // The last sign of that stays until the new answer replaces it.
+            let is_evidence = ready.may_seem_taken && held.check_name(&ready.document.id).is_err();
+            if !is_evidence && (ready.is_alone() || !earlier.starts_with(b"503")) {
+                _ = disk.remove(&ack);
+            }
         }
         io::Result::Ok(ready.map_or(Marked::Rewritten(written), Marked::Ready))
     };

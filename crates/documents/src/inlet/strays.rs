@@ -15,7 +15,7 @@ use super::Inlet;
 use super::folder::Folder;
 use crate::holdings::Fact;
 use crate::name::{loose_stem, most_bytes, split_revision};
-use crate::{ACK, Holdings, Id, MARKER, Name};
+use crate::{ACK, Document, Holdings, Id, MARKER, Name};
 
 /// How long a document that has stopped growing may lack its marker.
 const MARKER_PATIENCE: Duration = Duration::from_secs(10);
@@ -48,6 +48,8 @@ struct Seen {
     first: Instant,
     changed: Instant,
     was_there_at_start: bool,
+    /// Whether its answer is [`misanswered`].
+    is_misanswered: bool,
 }
 
 impl Strays {
@@ -64,6 +66,13 @@ pub(super) fn plain_cause(file: &str) -> String {
     format!(
         "{file}: a plain name in the folder is not taken after the first start. If it is whole and up to \
          date, run `flexgate deliver FOLDER/{file}`. Otherwise remove it. A feed must number its files, or send them by PUT"
+    )
+}
+
+pub(super) fn misanswered(entry: &str) -> String {
+    format!(
+        "{entry}: that revision has other bytes, and its sender may have read their answer while this process \
+         was stopped. Send the true file with a higher revision or epoch, and remove this one"
     )
 }
 
@@ -208,6 +217,19 @@ enum Verdict {
 fn judge(entry: &str, file: &str, seen: &Seen, cause: Option<&String>, held: &Holdings) -> Verdict {
     let is_plain = entry == file || !entry.contains('@');
     let name = entry.parse::<Name>().ok().filter(|_| !is_plain);
+    if let Some(name) = name.as_ref().filter(|_| seen.is_misanswered) {
+        // Its feed may have lost count, so a higher revision that came before it makes up for nothing.
+        let makes_up = |it: &Document| {
+            it.id.name.revision > name.revision
+                && held.is_accepted(&it.id)
+                && Some(it.arrived) > seen.stamp.1
+        };
+        return Verdict::Stray(Stray {
+            file: file.into(),
+            cause: misanswered(entry),
+            is_passed: held.of(file).any(makes_up),
+        });
+    }
     let is_due = match is_plain {
         true => seen.was_there_at_start || seen.first.elapsed() >= PLAIN_PATIENCE,
         false => cause.is_some() || seen.changed.elapsed() >= MARKER_PATIENCE,
@@ -278,7 +300,10 @@ fn examine(
         }
         let fits = length <= most_bytes(&name) as u64;
         let bytes = fits.then(|| disk.read(&name).ok().flatten()).flatten();
+        let answer = disk.read(&format!("{name}{ACK}")).ok().flatten();
+        let is_it = |it: Vec<u8>| it.trim_ascii_end().ends_with(misanswered(&name).as_bytes());
         let seen = Seen {
+            is_misanswered: answer.is_some_and(is_it),
             stamp,
             digest: bytes.map(|it| Digest::of(&it)),
             first: before.map_or(now, |it| it.first),

@@ -322,3 +322,47 @@ async fn a_first_file_that_is_a_link_stays_and_is_refused_once_it_changes() {
         assert_eq!(rig.strays().len(), strays);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn other_bytes_that_waited_beside_a_200_are_refused_until_a_later_document_comes() {
+    let folder = tempfile::tempdir().unwrap();
+    let start = || Rig::on(Arc::new(RealDisk::open(folder.path()).unwrap()));
+    let mut rig = start().await;
+    rig.kept.begin(Vec::new()).await.unwrap();
+    for name in ["outages@1.csv", "outages@2.csv", "meter@1.csv"] {
+        rig.drop_in(name, "a");
+        while rig.ack(name) != "200 accepted\n" {
+            wait(1.0).await;
+        }
+    }
+    let disk = rig.disk.clone();
+    drop(rig);
+    let later = SystemTime::now() + Duration::from_millis(1);
+    for (name, text) in [
+        ("outages@1.csv", "b"),
+        ("outages@2.csv", "a"),
+        ("meter@1.csv", "b"),
+    ] {
+        crate::rig::write(&*disk, name, text);
+        // The kernel's dates lag the clock.
+        let file = fs::File::open(folder.path().join(name));
+        file.unwrap().set_modified(later).unwrap();
+        crate::rig::write(&*disk, &format!("{name}.ready"), "");
+    }
+    for _ in 0..2 {
+        rig = start().await;
+        rig.inlet.look().await;
+        rig.inlet.look().await;
+        assert!(matches!(&rig.strays()[..], [it] if it.starts_with("outages@1.csv: that rev")));
+        assert!(rig.ack("outages@1.csv").starts_with("409"));
+        drop(rig);
+    }
+    rig = start().await;
+    let mut next = document("outages@1-1.csv", "b");
+    next.arrived = later + Duration::from_secs(1);
+    let id = next.id.clone();
+    rig.kept.keep(vec![next]).await.unwrap();
+    rig.kept.accept(vec![id]).await.unwrap();
+    rig.inlet.look().await;
+    assert!(matches!(&rig.inlet.troubles().borrow().strays[..], [it] if it.is_passed));
+}
