@@ -111,6 +111,32 @@ fn so_is_one_that_may_say_how_much() {
 }
 
 #[test]
+fn the_advice_says_what_the_column_may_mean() {
+    let devices = ["devices.csv", "id,p_mw", "shed,1"];
+    for (column, advice) in [
+        ("in_service|True|False", "may say whether a row counts"),
+        ("status|cancelled", "may say whether a row counts"),
+        ("gültig|1|0", "may say whether a row counts"),
+        ("from|2027-06-02T08:00:00Z", "may say when a row counts"),
+        ("Termin|2.6.2027", "may say when a row counts"),
+        ("scaling|1|0.5", "may say how much a row counts"),
+        ("unit|kW", "may say how much a row counts"),
+        ("anlage|A7", "would be ignored. If it is only a label"),
+    ] {
+        let said = refusal(devices, column).unwrap();
+        assert!(said.contains(advice), "{column}: {said}");
+    }
+    for (text, advice) in [
+        ("id,profil\nshed,sun\n", "the column profile is missing"),
+        ("id,profileshed,sun", "no row follows"),
+    ] {
+        let read = Table::parse_list(devices[0], text.as_bytes(), &["id"], &["profile"]);
+        let said = read.err().unwrap().to_string();
+        assert!(said.contains(advice), "{text}: {said}");
+    }
+}
+
+#[test]
 fn a_label_passes_and_so_does_a_column_that_changes_nothing() {
     let labels = [
         "note|out of service|until Friday",
@@ -163,6 +189,8 @@ fn cells_that_say_off_in_words_are_refused_under_any_name() {
         "stage|Operational|Under construction",
         "Zustand|aktiv|stillgelegt",
         "mode|auto|off",
+        "state|OP|OS",
+        "state|RE",
         "oos||x",
         "must_run|1|0",
         "in_service|1|",
@@ -182,6 +210,7 @@ fn cells_that_say_off_in_words_are_refused_under_any_name() {
     assert_refused(&lists, &["coincidence|1|0.3"]);
     assert_refused(&LISTS[1..2], &["status|completed", "x|in service"]);
     assert_refused(&LISTS[..1], &["position|closed|open"]);
+    assert_refused(&LISTS[1..2], &["state|IN"]);
 }
 
 #[test]
@@ -275,6 +304,19 @@ fn a_header_alone_empties_a_list() {
     ] {
         let table = Table::parse_list("outages.csv", text.as_bytes(), &["id"], &[]);
         assert_eq!(table.unwrap().rows().len(), 0);
+    }
+    for (list, column) in [
+        (LISTS[0], "normal_position|closed"),
+        (LISTS[0], "Stellung|ein"),
+        (LISTS[0], "#|1"),
+        (LISTS[2], "phases|ABC"),
+        (LISTS[2], "type_code|pv"),
+        (LISTS[2], "const_z_percent|0"),
+        (LISTS[3], "local_time|16:00"),
+        (LISTS[3], "s_mva|3.1"),
+    ] {
+        let name = column.split('|').next().unwrap();
+        assert_eq!([column, name].map(|it| refusal(list, it)), [None, None]);
     }
     assert!(Table::parse_list("outages.csv", b"id,near,far\n", &["id"], &[]).is_err());
 }

@@ -142,19 +142,22 @@ impl<'a> List<'a> {
     }
 
     /// With no rows, the header may be a whole file that has lost its line ends. Its first row's first cell
-    /// then ends a name, and the other cells are names too.
+    /// then ends a name, and the other cells are names too. So a name passes if some cells would let it.
     fn is_plain(&self, text: &str, name: &Name) -> bool {
         let is_note = name.0.first().is_some_and(|it| it == "note") && !text.contains(' ');
         let is_known = name.is_label()
             || name.flag().is_some()
             || name.is(FACTORS, &[FILLERS])
             || name.is(
-                "type kind category unit state phase position",
-                &[LABELS, THINGS],
+                "type kind category unit state phase phases position",
+                &[LABELS, QUALIFIERS, THINGS],
             )
+            || self.read.contains(&"closed") && name.is(POSITION, &[NORMAL, LABELS, THINGS])
+            || name.is("const", &[RESPONSES])
+            || self.is_of_readings && (name.is(MOMENTS, &[]) || name.is(READINGS, &[]))
             || name.is(THINGS, &[LABELS])
             || name.is(BUILDING, &[MOMENTS]);
-        let is_index = text.is_empty() || text == "Unnamed: 0";
+        let is_index = ["", "#", "Unnamed: 0"].contains(&text);
         let is_spelt_plainly = name.0.join("_") == key(text);
         is_known && is_spelt_plainly || self.table.has_line_end && (is_known || is_note || is_index)
     }
@@ -166,9 +169,10 @@ impl<'a> List<'a> {
         let is_type = |word: &String| {
             is_among(TYPES, word) || self.is_of_outages && is_among(OUTAGE_TYPES, word)
         };
-        let is_region = |it: &str| {
-            it.len() == 2 && it.bytes().all(|it| it.is_ascii_uppercase()) && flag(it).is_none()
-        };
+        // `IN` and `ON` would say the opposite of an outage's row, or of an open switch's.
+        let is_of_states = self.is_of_outages || self.read.contains(&"closed");
+        let is_region =
+            |it: &str| is_among(REGIONS, it) && !(is_of_states && is_among("IN ON OK NC", it));
         // A data frame's index has no name.
         let is_index = ["", "#"].contains(&text) || name.0 == ["unnamed"];
         is_index && all(&|it| it.parse::<u64>().is_ok())

@@ -32,6 +32,10 @@ pub const TYPES: &str = "load residential household commercial industrial pv sol
     battery bess storage charger ev chp hydro biomass biogas gas coal lignite oil nuclear ccgt ocgt thermal \
     wye delta line cable ol cs transformer generator branch cb ds lbs ls breaker disconnector";
 pub const OUTAGE_TYPES: &str = "planned unplanned forced scheduled maintenance fault broken";
+/// What a `state` may be: one of the USA, Canada, Australia or Germany. Other codes, such as `OS`, may be a status.
+pub const REGIONS: &str = "AL AK AZ AR CA CO CT DC DE FL GA HI ID IL IN IA KS KY LA ME MD MA MI MN MS MO MT NE NV NH \
+    NJ NM NY NC ND OH OK OR PA PR RI SC SD TN TX UT VT VA WA WV WI WY AB BC MB NB NL NS NT NU ON PE QC SK YT \
+    ACT NSW QLD SA TAS VIC BW BY BE BB HB HH HE MV NI NW RP SL SN ST SH TH";
 /// A `unit` that holds one of these says how to read its row's figures.
 pub const MEASURES: &str = "w wp wh var varh va watt kilowatt megawatt";
 
