@@ -36,7 +36,7 @@ The test was written after the fix. So three faults were planted by hand in the 
 
 An older script, `new-case-lifts-ramps`, then found a needless refusal. A case added a twin that nothing told from the others, and `units.csv` named them afresh in the same look. Rule 3 failed, since the old elements couldn't be found. A list that came with the network may now say which is meant.
 
-## Several changes in a period
+## Several changes
 
 At first only a list's last change counted. A tester, a model, showed that [a second change blocked the network](bugs/second-mended-list-blocks-its-network.md), and that [a list that was put back let it in](bugs/rolled-back-list-lets-network-in.md). The options were weighed by reading.
 
@@ -46,7 +46,9 @@ At first only a list's last change counted. A tester, a model, showed that [a se
 | The one from before the period's first change | A real change before or after the mending blocks the network |
 | Each revision with the next, in order (chosen) | One step goes ahead, and that holds until a step undoes it, or none of the mended rows is left |
 
-Both roles remember 16 changes, so that a busy feed can't fill a disk or a search of the history.
+That first covered only the last period, so a list that had been ahead for longer came back unnoticed. Older changes are now gone through too. They can't let a network in, and only show that a recent step is the way back. A first try let any row that followed the new numbers count there. The seeded histories then refused a lawful renumbering on one seed of 24, after an old real change, so it takes every moved row. That still refused seed 98, where the renumbering exactly undid such a change. So old changes count only unless another list has just gone ahead.
+
+Both roles remember the last 16 changes and what stood beside the network, so that a busy feed can't fill a disk or a search of the history. A row that was both added and mended in the forgotten part is missed. So is an old change that a restarted scheduler can't fetch from the registry's history.
 
 ## What is left
 

@@ -60,8 +60,8 @@ pub use device::{Device, Kind, Profile};
 use edition::Meaning;
 pub use edition::{Basis, Edition, Validity};
 pub use elements::{
-    Bindings, DeviceIds, Elements, Fitting, Identity, Layout, List, Mention, Origin, Reference,
-    Renumbering, Target,
+    Below, Bindings, DeviceIds, Elements, Fitting, Identity, Layout, List, Mention, Origin,
+    Reference, Renumbering, Target,
 };
 pub use error::{Error, Problem, Problems, Result, some_of};
 pub use exchange::ExchangeLimits;

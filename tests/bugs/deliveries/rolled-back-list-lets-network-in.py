@@ -2,12 +2,16 @@
 
 Two buses trade numbers, by `PUT`: the mended `devices.csv` goes first, but the network has a typo and gets 422. So the operator
 puts the old `devices.csv` back. The network then comes again with its typo mended, beside the list with the old numbers.
-With `--control` the list was never changed.
+With `--late` the list is put back only after 16 minutes. With `--control` the list was never changed.
 """
+
+import sys
+import time
 
 from harness import CONTROL, Stuck, main, until
 from harness.one_area import Site
 from harness.plant import battery
+from harness.shims import shift_clock
 
 NETWORK = """function mpc = t
 mpc.version = '2';
@@ -19,8 +23,13 @@ mpc.bus_name = {{'Grid'; 'Works'; 'Depot'}};
 """
 
 
+def prepare(x):
+    x.deliver("area", "network.m", NETWORK.format(2, 3))
+    if "--late" in sys.argv:
+        shift_clock(x, "area", 0)
+
+
 def check():
-    prepare = lambda it: it.deliver("area", "network.m", NETWORK.format(2, 3))
     x = Site([battery("x", 1.5, 4, 3)], {0: 2.5}, prepare=prepare)
     old, network = x.plant.devices_text(), NETWORK.format(3, 2)
     mended = old.replace("factory,2,", "factory,3,").replace("x,2,", "x,3,")
@@ -29,6 +38,10 @@ def check():
         ("network@1.m", network.replace("0.001 ", "O.001 "), 422),
         ("devices@2.csv", old, 200),
     ]:
+        if "--late" in sys.argv and name == "devices@2.csv":
+            # Documents are dated by the machine's clock alone.
+            shift_clock(x, "area", 960)
+            time.sleep(6)
         if (answer := x.put("area", name, text, 20))[0] != code:
             raise Stuck(f"{name} got {answer}")
     answer = x.put("area", "network@2.m", network, 20)

@@ -37,10 +37,25 @@ pub struct List<'a> {
     pub rows: Vec<Mention>,
     /// The rows that stand beside the network in force.
     pub in_force: Vec<Mention>,
-    /// Those that stood before each of the last period's changes, beside that same network. Oldest first.
-    pub below: Vec<Vec<Mention>>,
+    /// What stood before each of its changes, beside that same network. Oldest first.
+    pub below: Vec<Below<Vec<Mention>>>,
     /// The networks that `rows` may have been written for. Those in force need none.
     pub bases: Vec<Origin<'a>>,
+}
+
+/// What a list was before a change.
+pub struct Below<T> {
+    pub list: T,
+    /// Whether that change came within a period of the offered network. An older one can't have gone ahead of
+    /// it, but shows that a recent one has only come back.
+    pub is_recent: bool,
+}
+
+impl<T> Below<T> {
+    pub fn read<U>(&self, read: impl FnOnce(&T) -> Option<U>) -> Option<Below<U>> {
+        let (list, is_recent) = (read(&self.list)?, self.is_recent);
+        Some(Below { list, is_recent })
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -80,12 +95,19 @@ struct Fate {
 }
 
 impl List<'_> {
-    /// How many of a period's changes are remembered.
+    /// How many of its last changes are remembered, besides the first since its network.
     pub const MOST_BELOW: usize = 16;
+
+    /// Drops the other changes.
+    pub fn forget<T>(changes: &mut Vec<T>) {
+        if changes.len() > Self::MOST_BELOW + 1 {
+            changes.drain(1..changes.len() - Self::MOST_BELOW);
+        }
+    }
 }
 
 impl Target {
-    fn is_by_buses(&self) -> bool {
+    pub fn is_by_buses(&self) -> bool {
         match self {
             Self::Bus(_) => true,
             Self::Element(_, it) => it.to_string().to_lowercase().starts_with("bus:"),
@@ -201,9 +223,25 @@ impl<'a> Fitting<'a> {
         }
     }
 
+    /// Refuses unless all of these fit. If one has just gone ahead, the others are being mended too, whatever
+    /// they once were.
+    pub fn fit_all(all: &mut [(&Self, List<'a>)]) -> Result<(), String> {
+        let is_ahead = |(own, it): &(&Self, List)| {
+            (own.ahead_of(&it.in_force, &it.below, |now, then| {
+                own.is_mended(now, then)
+            }))
+            .is_some()
+        };
+        if all.iter().any(is_ahead) {
+            let behind = all.iter_mut().filter(|it| !is_ahead(it));
+            behind.for_each(|it| it.1.below.retain(|it| it.is_recent));
+        }
+        all.iter().try_for_each(|(own, list)| own.fit(list))
+    }
+
     /// A list fits if its references mean here what they mean in each of its bases, or if it says here just
     /// what the revision below it said. A row that is only repeated keeps the meaning that it had.
-    pub fn fit(&self, list: &List<'a>) -> Result<(), String> {
+    fn fit(&self, list: &List<'a>) -> Result<(), String> {
         let (file, rows) = (list.file, &list.rows[..]);
         let says = said(rows, |it| self.offered.place(it));
         let onward = self.passage(self.in_force, self.offered);
@@ -244,38 +282,49 @@ impl<'a> Fitting<'a> {
     }
 
     /// Whether the rows in force have followed some of the elements `below` them into the offered network.
-    pub fn has_gone_ahead(&self, in_force: &[Mention], below: &[Vec<Mention>]) -> bool {
+    pub fn has_gone_ahead(&self, in_force: &[Mention], below: &[Below<Vec<Mention>>]) -> bool {
         self.ahead_of(in_force, below, |_, _| true).is_some()
     }
 
-    /// The revision from which a list went over to the offered network's numbers, by a step that `counts`,
+    /// The revision from which a list went over to the offered network's numbers, by a recent step that `counts`,
     /// unless it has left them since. Where two buses trade numbers, only the order tells the way back.
     fn ahead_of<'r>(
         &self,
         in_force: &'r [Mention],
-        below: &'r [Vec<Mention>],
+        below: &'r [Below<Vec<Mention>>],
         counts: impl Fn(&[Mention], &[Mention]) -> bool,
     ) -> Option<&'r [Mention]> {
         let onward = self.passage(self.in_force, self.offered);
         let follows = |now, then| self.votes(now, then, self.offered).contains(&true);
-        let all = Vec::from_iter(below.iter().map(Vec::as_slice).chain([in_force]));
-        let (mut first, mut ahead) = (all[0], None::<[&[Mention]; 2]>);
-        for step in all.windows(2) {
+        let all = Vec::from_iter(below.iter().map(|it| &it.list[..]).chain([in_force]));
+        // What it went from, unless that was long ago, and what it went to.
+        let (mut first, mut ahead) = (all[0], None::<(Option<&[Mention]>, &[Mention])>);
+        for (step, &Below { is_recent, .. }) in all.windows(2).zip(below) {
             let (then, now) = (step[0], step[1]);
-            let Some([_, mended]) = ahead else {
-                // It may have taken several steps to mend every row.
-                let mut from = [then, first].into_iter();
-                ahead = (from.find(|it| follows(now, it) && counts(now, it))).map(|it| [it, now]);
-                continue;
-            };
-            let listed = HashSet::<_>::from_iter(now.iter().map(|it| (&it.target, &it.about)));
-            let stays =
-                |it: &Mention| onward.has_moved(it) && listed.contains(&(&it.target, &it.about));
-            if follows(then, now) || !mended.iter().any(stays) {
-                (first, ahead) = (now, None);
+            let is_step = |from, to| follows(to, from) && counts(to, from);
+            if let Some((from, mended)) = ahead {
+                let listed = HashSet::<_>::from_iter(now.iter().map(|it| (&it.target, &it.about)));
+                let stays = |it: &Mention| {
+                    onward.has_moved(it) && listed.contains(&(&it.target, &it.about))
+                };
+                // An old step may have been a real change, so only its exact undoing is the way back.
+                let is_back = follows(then, now) && (from.is_some() || counts(then, now));
+                if is_back || !mended.iter().any(stays) {
+                    ahead = None;
+                }
+                if is_back || from.is_some() {
+                    first = now;
+                    continue;
+                }
+            }
+            // It may have taken several steps to mend every row.
+            let from = [then, first].into_iter().find(|it| is_step(it, now));
+            ahead = from.map(|it| (is_recent.then_some(it), now)).or(ahead);
+            if !is_recent {
+                first = now;
             }
         }
-        ahead.map(|it| it[0])
+        ahead?.0
     }
 
     /// Whether each row that the offered network would move says there what an `earlier` one said in the

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::quoted;
 pub use bindings::Bindings;
 pub use device_ids::DeviceIds;
-pub use fitting::{Fitting, Layout, List, Mention, Origin, Target};
+pub use fitting::{Below, Fitting, Layout, List, Mention, Origin, Target};
 pub(crate) use losses::{BusLimits, lost_limits};
 pub use reference::Reference;
 pub(crate) use renumbering::Buses;

@@ -32,12 +32,13 @@ pub fn fits(then: (&Area, &[Mention]), now: (&Area, &[Mention])) -> Result<(), S
     let layouts = [then.0.layout(), now.0.layout()];
     let [in_force, rows] = [then, now]
         .map(|(area, rows)| [area.listed_devices(), area.listed_controls(), rows.into()].concat());
-    Fitting::new("network", &layouts[0], &layouts[1]).fit(&List {
+    let list = List {
         file: "devices.csv",
         rows,
         in_force,
         ..List::default()
-    })?;
+    };
+    Fitting::fit_all(&mut [(&Fitting::new("network", &layouts[0], &layouts[1]), list)])?;
     now.0.check_device_ids(then.0)
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use documents::{Document, File, Files, Holdings, Id, Revision, Snapshot, Terms};
-use grid::{Layout, List, Origin, PERIOD};
+use grid::{Below, Layout, List, Origin, PERIOD};
 use jiff::Timestamp;
 use ledger::InputFile;
 use tokio::time::timeout;
@@ -38,8 +38,18 @@ pub struct Grounds {
 /// The version that changed a list, and what that was before, with the date of the change.
 type Change = (u64, File);
 
-/// By list, the version of it that was searched from, and its last changes, oldest first.
-pub type Changes = BTreeMap<String, (InputFile, Vec<Change>)>;
+/// A list's changes since the case, oldest first.
+#[derive(Clone)]
+pub struct History {
+    /// The version of it that they lead to.
+    file: InputFile,
+    changes: Vec<Change>,
+    /// Otherwise it may lack those that aren't recent.
+    is_whole: bool,
+}
+
+/// By list.
+pub type Changes = BTreeMap<String, History>;
 
 /// Documents that are judged together.
 pub struct Offer<'a> {
@@ -136,12 +146,18 @@ impl Grounds {
         }
     }
 
-    /// What a list was before each change within a period of this time, oldest first.
-    pub fn just_below(&self, file: &str, time: Timestamp) -> Vec<&[u8]> {
-        let all = self.below.get(file).map_or(&[][..], Vec::as_slice);
-        let last = all[all.len().saturating_sub(List::MOST_BELOW)..].iter();
-        let recent = last.filter(|it| time.duration_since(timestamp(it.delivered)) < PERIOD);
-        recent.map(|it| &*it.bytes).collect()
+    /// As [`List::below`] for a case of this time, if any change is recent.
+    pub fn just_below(&self, file: &str, time: Timestamp) -> Vec<Below<&[u8]>> {
+        let all = self.below.get(file).into_iter().flatten().map(|it| Below {
+            list: &*it.bytes,
+            is_recent: time.duration_since(timestamp(it.delivered)) < PERIOD,
+        });
+        let mut all = Vec::from_iter(all);
+        List::forget(&mut all);
+        match all.iter().any(|it| it.is_recent) {
+            true => all,
+            false => Vec::new(),
+        }
     }
 }
 
@@ -156,19 +172,23 @@ pub fn note_changes(changes: &mut Changes, old: &Shared, new: &Shared) {
         if now.version != old.version.version + 1 {
             continue;
         }
-        let is_recent = |dated: Timestamp| now.dated.duration_since(dated) < PERIOD;
-        let mut all = match changes.get(name).filter(|it| it.0 == *then) {
-            Some(known) => known.1.clone(),
-            None if then.version <= case || !is_recent(then.dated) => Vec::new(),
+        let (mut all, is_whole) = match changes.get(name).filter(|it| it.file == *then) {
+            _ if then.version <= case => (Vec::new(), true),
+            Some(known) => (known.changes.clone(), known.is_whole),
+            None if now.dated.duration_since(then.dated) >= PERIOD => (Vec::new(), false),
             None => continue,
         };
         if then.digest != now.digest {
-            all.retain(|it| is_recent(timestamp(it.1.delivered)));
             let dated = |it: &File| File::new(it.bytes.clone(), system_time(now.dated));
             all.extend(old.set.files.get(name).map(|it| (now.version, dated(it))));
-            all.drain(..all.len().saturating_sub(List::MOST_BELOW));
+            List::forget(&mut all);
         }
-        changes.insert(name.into(), (now.clone(), all));
+        let history = History {
+            file: now.clone(),
+            changes: all,
+            is_whole,
+        };
+        changes.insert(name.into(), history);
     }
 }
 
@@ -308,49 +328,53 @@ impl Desk {
                 continue;
             };
             let known = self.state().changes.get(name).cloned();
-            let changes = match known.filter(|it| it.0 == *file) {
-                Some(known) => known.1,
-                None if !is_in_reach => continue,
-                None => {
-                    let search = self.last_changes(name, file, case, dated.min(file.dated));
-                    let Ok(Ok(found)) = timeout(HISTORY_PATIENCE, search).await else {
-                        is_in_reach = false;
-                        continue;
-                    };
-                    found
-                }
-            };
-            (self.state().changes).insert(name.into(), (file.clone(), changes.clone()));
-            let changes = changes.into_iter().filter(|it| it.0 > case);
+            let mut known = known.filter(|it| it.file == *file);
+            if is_in_reach && known.as_ref().is_none_or(|it| !it.is_whole) {
+                let found = self.history(name, file, case, dated.min(file.dated)).await;
+                is_in_reach = found.as_ref().is_some_and(|it| it.is_whole);
+                known = found.or(known);
+            }
+            let Some(known) = known else { continue };
+            self.state().changes.insert(name.into(), known.clone());
+            let changes = known.changes.into_iter().filter(|it| it.0 > case);
             below.insert(name.into(), changes.map(|it| it.1).collect());
         }
         below
     }
 
-    /// The changes of a file's bytes after the version `since`, and within a period of this time.
-    async fn last_changes(
+    /// The changes of a file's bytes after the version `since`. `None` if one that is recent at this time is
+    /// out of reach.
+    async fn history(
         &self,
         name: &str,
         file: &InputFile,
         since: u64,
         time: Timestamp,
-    ) -> anyhow::Result<Vec<Change>> {
-        let (mut file, mut changes) = (file.clone(), Vec::new());
-        for _ in 0..MOST_LOOKED_BACK {
-            let is_old = file.version <= since.max(1) || time.duration_since(file.dated) >= PERIOD;
-            if is_old || changes.len() == List::MOST_BELOW {
-                break;
+    ) -> Option<History> {
+        let (mut reached, mut changes, since) = (file.clone(), Vec::new(), since.max(1));
+        let search = async {
+            let mut looks = 0;
+            while reached.version > since {
+                // In the end it skips to what stood beside the case.
+                let skips = looks == MOST_LOOKED_BACK || changes.len() == List::MOST_BELOW;
+                let number = if skips { since } else { reached.version - 1 };
+                let mut version = self.client.inputs_at(number).await?;
+                let earlier = version.files.remove(name).unwrap_or_default();
+                if earlier.digest != reached.digest {
+                    let dated = |it| (reached.version, File::new(it, system_time(reached.dated)));
+                    changes.extend(self.bytes_of(&earlier).await?.map(dated));
+                }
+                (reached, looks) = (earlier, looks + 1);
             }
-            let mut version = self.client.inputs_at(file.version - 1).await?;
-            let earlier = version.files.remove(name).unwrap_or_default();
-            if earlier.digest != file.digest {
-                let dated = |it| (file.version, File::new(it, system_time(file.dated)));
-                changes.extend(self.bytes_of(&earlier).await?.map(dated));
-            }
-            file = earlier;
-        }
+            anyhow::Ok(())
+        };
+        let is_whole = matches!(timeout(HISTORY_PATIENCE, search).await, Ok(Ok(())));
         changes.reverse();
-        Ok(changes)
+        (is_whole || time.duration_since(reached.dated) >= PERIOD).then(|| History {
+            file: file.clone(),
+            changes,
+            is_whole,
+        })
     }
 
     /// What a file was before it became this.

@@ -1,9 +1,10 @@
 //! The lists as [`grid::Fitting`] takes them.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use grid::matpower::Case;
-use grid::{Fitting, Layout, List, Mention, Origin, Target};
+use grid::{Below, Fitting, Layout, List, Mention, Origin, Target};
 use jiff::Timestamp;
 
 use super::{CASE, CONTINGENCIES, INTERFACES, Inputs, LISTS, LOADS, METER, OUTAGES, UNITS};
@@ -12,7 +13,7 @@ use super::{CASE, CONTINGENCIES, INTERFACES, Inputs, LISTS, LOADS, METER, OUTAGE
 #[derive(Default)]
 pub struct Past<'a> {
     /// As [`List::below`].
-    pub below: Vec<&'a [u8]>,
+    pub below: Vec<Below<&'a [u8]>>,
     pub bases: Vec<Origin<'a>>,
 }
 
@@ -34,7 +35,7 @@ impl Inputs {
         past: impl Fn(&str) -> Past<'a>,
     ) -> Result<(), String> {
         let is_same_case = Arc::ptr_eq(&self.grid, &before.grid);
-        let mut fitting = None;
+        let (fitting, mut lists) = (OnceCell::new(), Vec::new());
         for file in LISTS {
             let Past { below, bases } = past(file);
             if is_same_case && bases.is_empty() {
@@ -45,21 +46,21 @@ impl Inputs {
                 rows: self.mentions(file, start),
                 in_force: before.mentions(file, start),
                 below: (below.iter().filter(|_| !is_same_case))
-                    .filter_map(|it| before.read_list(file, it, start))
+                    .filter_map(|it| it.read(|it| before.read_list(file, it, start)))
                     .collect(),
                 bases,
             };
-            (fitting.get_or_insert_with(|| Fitting::new(CASE, before.layout(), self.layout())))
-                .fit(&list)?;
+            let new = || Fitting::new(CASE, before.layout(), self.layout());
+            lists.push((fitting.get_or_init(new), list));
         }
-        Ok(())
+        Fitting::fit_all(&mut lists)
     }
 
     /// The lists that have followed their elements into another `case`, from what they were `below`.
     pub(crate) fn lists_ahead_of<'a>(
         &self,
         case: &[u8],
-        below: impl Fn(&str) -> Vec<&'a [u8]>,
+        below: impl Fn(&str) -> Vec<Below<&'a [u8]>>,
         start: Timestamp,
     ) -> Vec<String> {
         let changed = Vec::from_iter(LISTS.into_iter().filter(|it| !below(it).is_empty()));
@@ -68,8 +69,8 @@ impl Inputs {
         };
         let fitting = Fitting::new(CASE, self.layout(), &next);
         let ahead = changed.into_iter().filter(|file| {
-            let below = below(file).into_iter();
-            let below = Vec::from_iter(below.filter_map(|it| self.read_list(file, it, start)));
+            let read = |it: &Below<&[u8]>| it.read(|it| self.read_list(file, it, start));
+            let below = Vec::from_iter(below(file).iter().filter_map(read));
             fitting.has_gone_ahead(&self.mentions(file, start), &below)
         });
         ahead.map(String::from).collect()

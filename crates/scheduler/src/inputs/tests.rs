@@ -199,7 +199,10 @@ fn a_new_case_moves_no_area_and_no_profile_to_another_bus() {
     let last = following(traded("a,3", ""), 3);
     let last = reader().parse(&last, Some((&lists, &between))).unwrap();
     let past = |name: &str| Past {
-        below: Vec::from_iter(first.get(name).map(|it| &*it.bytes)),
+        below: Vec::from_iter(first.get(name).map(|it| grid::Below {
+            list: &*it.bytes,
+            is_recent: true,
+        })),
         bases: Vec::new(),
     };
     assert_eq!(last.check_lists(&between, reader().start, past), Ok(()));

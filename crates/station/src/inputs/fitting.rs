@@ -1,13 +1,13 @@
 //! Finds the networks that each offered list was written for, and keeps lots together.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{LazyCell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use documents::{Document, Files, Id, Terms};
-use grid::{AreaFiles, Fitting, Layout, List, Mention, Origin};
+use grid::{AreaFiles, Below, Fitting, Layout, List, Mention, Origin};
 
 use super::model::{Reader, is_same};
 use super::review_list::{ReviewList, Verdict};
@@ -81,7 +81,7 @@ impl Terms<Inputs> for Offer<'_, '_> {
         let offered = inputs.area.layout();
         let is_same_network = inputs.network_file == previous.network_file
             && is_same(files, before, &inputs.network_file);
-        let earlier = OnceCell::new();
+        let (earlier, mut fittings, mut lists) = (OnceCell::new(), Vec::new(), Vec::new());
         for (file, bases) in NAMING.into_iter().zip(&bases) {
             // `devices.csv` may have numbered ids too, which outages name.
             let in_force = match is_same_model || is_same_network && file != OUTAGES {
@@ -107,10 +107,11 @@ impl Terms<Inputs> for Offer<'_, '_> {
                 bases: bases.collect(),
             };
             if !list.rows.is_empty() {
-                Fitting::new(&inputs.network_file, in_force, &offered).fit(&list)?;
+                fittings.push(Fitting::new(&inputs.network_file, in_force, &offered));
+                lists.push(list);
             }
         }
-        Ok(())
+        Fitting::fit_all(&mut Vec::from_iter(fittings.iter().zip(lists)))
     }
 }
 
@@ -181,23 +182,29 @@ impl<'a> Offer<'a, '_> {
     }
 
     /// As [`List::below`], for the `offered` network.
-    fn below(&self, file: &str, offered: &Inputs) -> Option<Vec<Vec<Mention>>> {
+    fn below(&self, file: &str, offered: &Inputs) -> Option<Vec<Below<Vec<Mention>>>> {
         let (before, previous) = self.in_force?;
         let network = self.new.get(&*offered.network_file);
         let came = network.map_or(self.review_list.now.files, |it| it.arrived);
         let all = last_changes(self.review_list, file, previous, came);
-        let read = |below: &&Document| {
+        is_recent(all.last()?, came).then_some(())?;
+        let read = |step: &[&Document]| {
             let mut files = before.clone();
-            files.insert(file.into(), below.to_file());
+            files.insert(file.into(), step[0].to_file());
             let inputs = documents::parse(&self.reader, &files, self.in_force).ok()?;
-            Some(mentions(&inputs, file))
+            let (list, is_recent) = (mentions(&inputs, file), is_recent(step[1], came));
+            Some(Below { list, is_recent })
         };
-        Some(all.split_last()?.1.iter().filter_map(read).collect())
+        Some(all.windows(2).filter_map(read).collect())
     }
 }
 
-/// The accepted documents that changed a list after the network in force, and within a period of this time,
-/// led by the one before them. A list with new bus numbers may be sent just ahead of its network.
+fn is_recent(change: &Document, time: SystemTime) -> bool {
+    time < change.arrived + grid::PERIOD.unsigned_abs()
+}
+
+/// The accepted documents that changed a list after the network in force, led by the one before them. A list
+/// with new bus numbers may be sent just ahead of its network. Of other lists, only recent changes matter.
 pub fn last_changes<'a>(
     review_list: &ReviewList<'a>,
     file: &str,
@@ -209,17 +216,23 @@ pub fn last_changes<'a>(
         return Vec::new();
     };
     all.dedup_by(|later, earlier| later.bytes == earlier.bytes);
+    // Devices are always at buses, and may be too many to list at each review.
+    let rows = LazyCell::new(|| mentions(inputs, file));
+    let has_buses = || file == DEVICES || rows.iter().any(|it| it.target.is_by_buses());
     let counts = |change: &&&Document| {
         let context = &change.context;
         !context.lot.contains(standing)
             && (context.bases.iter()).any(|it| it.of(network).last() == Some(standing))
-            && time < change.arrived + grid::PERIOD.unsigned_abs()
+            && (has_buses() || is_recent(change, time) && !rows.is_empty())
     };
-    let changes = all.iter().skip(1).rev().take(List::MOST_BELOW);
-    match changes.take_while(counts).count() {
-        count if count == 0 || mentions(inputs, file).is_empty() => Vec::new(),
-        count => all.split_off(all.len() - count - 1),
-    }
+    let count = all.iter().skip(1).rev().take_while(counts).count();
+    let Some(last) = all.pop().filter(|_| count > 0) else {
+        return Vec::new();
+    };
+    let mut all = all.split_off(all.len() - count);
+    List::forget(&mut all);
+    all.push(last);
+    all
 }
 
 /// Whether the rest of a lot needn't wait for this member: it is accepted, or is no model and only came too late.

@@ -198,3 +198,36 @@ fn devices_may_get_their_new_numbers_just_before_the_network() {
     plant.rig.put("network.m", &now);
     assert_eq!(cause(&plant), "");
 }
+
+#[test]
+fn devices_that_have_got_their_old_numbers_back_let_no_network_in_however_long_that_took() {
+    // The lists that are sent long before the network, and just before it. 1 has its numbers.
+    for (early, late, fits) in [
+        (&[1][..], &[0][..], false),
+        (&[1; 20], &[0], false),
+        (&[1], &[], false),
+        (&[1, 0], &[1], true),
+        (&[1], &[0, 1], true),
+        (&[0; 20], &[1], true),
+    ] {
+        let mut plant = Plant::new([1.0; 2], [0.0; 2]);
+        plant.rig.machine.are_stamps_still = true;
+        plant.rig.restart();
+        let [then, now] = named(&plant);
+        plant.rig.put("network.m", &then);
+        let mut lists = [(); 2].map(|()| plant.rig.read("devices.csv"));
+        for (id, old, new) in [("mill", 2, 3), ("farm", 2, 3), ("a", 2, 3), ("b", 3, 2)] {
+            lists[1] = lists[1].replace(&format!(" {id},{old},"), &format!(" {id},{new},"));
+        }
+        for batch in [early, late] {
+            plant.rig.wait(Duration::from_mins(16));
+            plant.rig.restart();
+            for (place, list) in batch.iter().enumerate() {
+                (plant.rig).put("devices.csv", &(lists[*list].clone() + &"\n".repeat(place)));
+            }
+        }
+        plant.rig.put("network.m", &now);
+        let refused = &plant.rig.in_force().refused;
+        assert_eq!(refused.is_empty(), fits, "{early:?} {late:?} {refused:?}");
+    }
+}

@@ -104,3 +104,89 @@ async fn every_row_keeps_its_meaning_and_nothing_is_refused_needlessly() {
         play(seed).await;
     }
 }
+
+/// Its two spurs have these numbers.
+fn case([mill, town]: [u8; 2], mills_rating: u8) -> String {
+    let bus = "1 5 0 0 0 1 1 0 110 1 1.1 0.9";
+    format!(
+        "mpc.version = '2'; mpc.baseMVA = 100;
+        mpc.bus = [1 3 0 0 0 0 1 1 0 110 1 1.1 0.9; {mill} {bus}; {town} {bus}];
+        mpc.gen = [1 0 0 99 -99 1 100 1 99 0; 2 0 0 99 -99 1 100 1 99 0];
+        mpc.branch = [1 {mill} 0.01 0.3 0 {mills_rating} 0 0 0 0 1 -360 360; 1 {town} 0.01 0.1 0 90 0 0 0 0 1 -360 360];
+        mpc.gencost = [2 0 0 2 10 0; 2 0 0 2 10 0];
+        mpc.bus_name = {{'North'; 'Mill'; 'Town'}};"
+    )
+}
+
+struct Feeder(World, u32);
+
+impl Feeder {
+    async fn new() -> Self {
+        let mut own = Self(World::new(0).await, 0);
+        assert_eq!(own.send(CASE, &case([2, 3], 60)).await, 200);
+        own
+    }
+
+    async fn send(&mut self, file: &str, text: &str) -> u16 {
+        self.1 += 1;
+        let name = Name::new(file, Revision::numbered(self.1.into())).to_string();
+        let code = self.0.answer(0, (&name, text)).await;
+        sleep(Duration::from_secs(2)).await;
+        code
+    }
+
+    async fn connect_at(&mut self, bus: u8) {
+        let text = format!("area,bus,note_n\na,{bus},{}", self.1);
+        assert_eq!(self.send("interfaces.csv", &text).await, 200);
+    }
+
+    fn is_stranded(&self) -> bool {
+        let alarms = format!("{:?}", self.0.deliveries(0).unwrap().refusals());
+        alarms.contains("interfaces.csv is in force, but seems to have the numbers")
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_went_ahead_of_a_refused_case_has_an_alarm_until_either_is_mended() {
+    for (bus, mends_case) in [(3, true), (3, false), (1, true)] {
+        let mut feeder = Feeder::new().await;
+        feeder.connect_at(bus).await;
+        assert!(!feeder.is_stranded());
+        assert_eq!(feeder.send(CASE, &case([3, 2], 0)).await, 422);
+        assert_eq!(feeder.is_stranded(), bus == 3);
+        match mends_case {
+            true => assert_eq!(feeder.send(CASE, &case([3, 2], 60)).await, 200),
+            false => feeder.connect_at(2).await,
+        }
+        assert!(!feeder.is_stranded());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_has_got_its_old_numbers_back_lets_no_case_in_however_long_that_took() {
+    // The area's buses long before the case, and just before it.
+    for (early, late, code) in [
+        (&[3][..], &[2][..], 422),
+        (&[3; 20], &[2], 422),
+        (&[3], &[], 422),
+        (&[3, 2], &[3], 200),
+        (&[3], &[2, 3], 200),
+        (&[2; 20], &[3], 200),
+    ] {
+        for restarts in [false, true] {
+            let mut feeder = Feeder::new().await;
+            for batch in [early, late] {
+                advance(Duration::from_mins(16)).await;
+                if restarts {
+                    feeder.0.stop(0).await;
+                    feeder.0.heal().await;
+                }
+                for bus in batch {
+                    feeder.connect_at(*bus).await;
+                }
+            }
+            let answer = feeder.send(CASE, &case([3, 2], 60)).await;
+            assert_eq!(answer, code, "{early:?} {late:?} {restarts}");
+        }
+    }
+}
