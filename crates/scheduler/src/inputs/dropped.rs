@@ -13,6 +13,7 @@ use ledger::{Cycle, InputFile};
 use protocol::Client;
 
 use super::lower::{Lower, read};
+use super::scales::{ByProfile, Earlier};
 use super::{Inputs, PROFILES};
 
 /// The open cycle, and those whose gate or outputs may still ask.
@@ -27,7 +28,7 @@ struct Search {
     /// Where it began.
     file: InputFile,
     /// Those that gave rows, from that one down.
-    used: Vec<Arc<Forecast>>,
+    used: Vec<Arc<Earlier>>,
     /// As [`Lower::older`].
     older: usize,
 }
@@ -92,16 +93,26 @@ impl Inputs {
             Lower::new(client, file, start),
         );
         let last = self.searches.all().get(&(start, periods)).cloned();
-        let mut used = vec![own.clone()];
+        let mut used = vec![Earlier::new(own.clone(), Some(file.version))];
+        let mut take = async |rows: &mut Rows, it: Arc<Earlier>| {
+            if rows.lacks_any_of(&it.forecast) {
+                rows.fill(&it.forecast, &it.factors(client, (self, version)).await?);
+                used.push(it);
+            }
+            anyhow::Ok(())
+        };
         while !rows.is_whole() {
             if let Some(last) = last.as_ref().filter(|it| lower.skip(&it.file, it.older)) {
-                used.extend(last.used.iter().filter(|it| rows.fill(it)).cloned());
+                for earlier in &last.used {
+                    take(&mut rows, earlier.clone()).await?;
+                }
                 break;
             }
             // A forecast that can't be used still supersedes those before it.
             match lower.next().await? {
                 Some(it) if is_in_step(&it.forecast, start) => {
-                    used.extend(Some(it.forecast).filter(|it| rows.fill(it)));
+                    let stood = lower.stood.as_ref().map(|it| it.version);
+                    take(&mut rows, Earlier::new(it.forecast, stood)).await?;
                 }
                 _ => break,
             }
@@ -156,23 +167,26 @@ impl Rows {
             missing: (0..periods).collect(),
             profiles: names.map(|it| (it, vec![None; periods])).collect(),
         };
-        rows.fill(own);
+        rows.fill(own, &ByProfile::new());
         rows
     }
 
+    fn lacks_any_of(&self, forecast: &Forecast) -> bool {
+        let has = |it: &usize| forecast.rows(self.start + PERIOD * *it as i32, 1).is_ok();
+        self.missing.iter().any(has)
+    }
+
     /// A row comes whole from one forecast. A profile which that one lacks has no value there.
-    /// Returns whether it had any that were missing.
-    fn fill(&mut self, forecast: &Forecast) -> bool {
-        let before = self.missing.len();
+    fn fill(&mut self, forecast: &Forecast, factors: &ByProfile) {
         self.missing.retain(|&period| {
             let time = self.start + PERIOD * period as i32;
             for (name, values) in &mut self.profiles {
                 let row = forecast.series(name, time, 1);
-                values[period] = row.ok().flatten().map(|it| it[0]);
+                let factor = factors.get(&Forecast::key(name)).unwrap_or(&1.0);
+                values[period] = row.ok().flatten().map(|it| it[0] * factor);
             }
             forecast.rows(time, 1).is_err()
         });
-        self.missing.len() < before
     }
 
     fn is_whole(&self) -> bool {
@@ -206,7 +220,7 @@ fn each_row_is_the_newest_forecasts_and_a_gap_is_no_value() {
     };
     let completed = |own, earlier, name: &str| {
         let mut rows = Rows::new(&table("load,sun,new", "2,0.2,0.5", own), start, 4);
-        rows.fill(&table("SUN,Load", "0.1,1", earlier));
+        rows.fill(&table("SUN,Load", "0.1,1", earlier), &ByProfile::new());
         let whole = profiles::forecast(&rows.into_csv()?).unwrap();
         Some(whole.series(name, start, 4).ok()?.unwrap().to_vec())
     };

@@ -14,6 +14,7 @@ mod outages;
 mod profiles;
 mod reader;
 mod rows;
+mod scales;
 mod shares;
 #[cfg(test)]
 pub(crate) mod tests;

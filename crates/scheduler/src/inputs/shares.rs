@@ -75,7 +75,7 @@ impl Inputs {
             .find(|it| it.0 >= start)
     }
 
-    fn profile_of(&self, bus: usize) -> &str {
+    pub(super) fn profile_of(&self, bus: usize) -> &str {
         self.loads
             .get(bus)
             .and_then(Option::as_deref)

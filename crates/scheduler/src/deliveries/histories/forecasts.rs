@@ -138,3 +138,23 @@ async fn each_row_is_the_highest_revisions_through_any_order_cut_stop_and_restor
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_row_follows_a_case_only_if_the_forecast_was_restated_with_that() {
+    use crate::inputs::tests::GRID;
+    // The case's load goes from 5 to 20 MW.
+    for (is_case_first, next, expected) in [(true, 2, 0.2), (true, 7, 0.8), (false, 2, 0.2)] {
+        let mut world = World::new(0).await;
+        let case = ("transmission@1.m", &*GRID.replace("2 1 5 0", "2 1 20 0"));
+        assert_eq!(send(&mut world, 0, 8, 0..3).await, 200);
+        let rows = (1..4).map(|it| format!("{},0.{next}\n", START + PERIOD * it));
+        let forecast = format!("time,load\n{}", String::from_iter(rows));
+        let mut both = [case, ("profiles@9.csv", &forecast)];
+        both.rotate_left(usize::from(!is_case_first));
+        for document in both {
+            assert_eq!(world.answer(0, document).await, 200);
+            loads(&mut world, 2).await.unwrap();
+        }
+        assert_eq!(first_load(&mut world).await, expected);
+    }
+}
