@@ -60,8 +60,8 @@ def check():
     has_summary = until(lambda: x.send() and x.has_summary("t"), 15, 3)
     if not has_summary and answer[0] == 200:
         raise Stuck(f"it has no summary: {x.status('area')['uncertified']}")
-    return bool(has_summary), (
-        f"each file gets {answer}. Once charge_s is over, it has a summary: {bool(has_summary)}; {x.status('area')['uncertified']}"
+    return bool(has_summary) and "b1 stays idle" not in x.idle(), (
+        f"each file gets {answer}. Once charge_s is over, it has a summary: {bool(has_summary)}; {x.status('area')['uncertified']}; {x.idle()[:400]}"
     )
 
 

@@ -71,6 +71,8 @@ pub struct Rows {
     earlier: Vec<(String, Reading)>,
     /// The ids that are no store's, though a later `devices.csv` may make them so.
     others: BTreeSet<String>,
+    /// If some row fits only as kWh, the stores for which it matters whether theirs is in kWh too.
+    pub in_either_unit: BTreeSet<String>,
     /// Rows that were corrected or passed over.
     pub remarks: Vec<String>,
 }
@@ -309,11 +311,24 @@ impl Rows {
                 rows.earlier.push((id.clone(), earlier));
             }
         }
+        for (id, reading) in rows.by_store.iter().filter(|_| !in_kwh.is_empty()) {
+            let matters = |(it, store): (&(_, f64), &Device)| {
+                it.1.abs() > GAUGE_ERROR * (store.energy_max - store.energy_min.min(0.0))
+            };
+            if reading
+                .as_ref()
+                .ok()
+                .zip(stores.get(id))
+                .is_some_and(matters)
+            {
+                rows.in_either_unit.insert(id.clone());
+            }
+        }
         // The file is then in other units, and its rows that are in range are wrong too.
         if out_of_range.len() > (table.rows().len() / 2).max(1) {
             return Err(out_of_range.swap_remove(0));
         }
-        // A store that is all but empty is in range in either unit. Among more sound rows, it is a gauge's fault.
+        // A store that is all but empty is in range in either unit. Among more sound rows, the stores' past decides.
         match in_kwh.first() {
             Some(cause) if (1..=in_kwh.len()).contains(&in_mwh) => Err(grid::Error::new(
                 CHARGE,
@@ -380,6 +395,9 @@ fn fits_as_kwh(figure: f64, store: &Device) -> bool {
     let range = store.energy_max - store.energy_min.min(0.0);
     (MOST_LEEWAYS..=1e3 * (1.0 + GAUGE_ERROR)).contains(&(figure.abs() / range))
 }
+
+pub const MAY_BE_KWH: &str = "another row of its file fits only as kWh, and no earlier reading shows \
+     that the rest are in MWh. Mend that row, or leave it out";
 
 pub fn in_future(time: Timestamp) -> String {
     format!("its reading is dated {time}, in the future")

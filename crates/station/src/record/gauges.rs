@@ -35,7 +35,7 @@ impl From<Revision> for Source {
 pub struct Gauges {
     /// When each document came that is still held.
     came: BTreeMap<Id, Timestamp>,
-    /// Rows that never count, since they were in the future when they came.
+    /// Rows that never count, since they were in the future when they came, or may be in kWh.
     barred: BTreeMap<String, Vec<(Timestamp, f64)>>,
     newest: BTreeMap<String, Taken>,
     /// The stores that have ever had a reading, though it may be gone.
@@ -98,9 +98,7 @@ impl Gauges {
             let known = self.newest.get(id);
             let same = known.filter(|it| (it.dated, it.mwh) == (dated, mwh));
             if dated > came + CLOCK_ERROR && same.is_none() {
-                let barred = self.barred.entry(id.clone()).or_default();
-                barred.push((dated, mwh));
-                barred.drain(..barred.len().saturating_sub(MOST_BARRED));
+                self.bar(id, (dated, mwh));
             } else if same.is_some()
                 || known.is_none_or(|it| (it.dated, it.source) <= (dated, source))
             {
@@ -116,7 +114,15 @@ impl Gauges {
         }
     }
 
-    fn is_barred(&self, id: &str, row: (Timestamp, f64)) -> bool {
+    pub fn bar(&mut self, id: &str, row: (Timestamp, f64)) {
+        if !self.is_barred(id, row) {
+            let barred = self.barred.entry(id.into()).or_default();
+            barred.push(row);
+            barred.drain(..barred.len().saturating_sub(MOST_BARRED));
+        }
+    }
+
+    pub fn is_barred(&self, id: &str, row: (Timestamp, f64)) -> bool {
         self.barred.get(id).is_some_and(|it| it.contains(&row))
     }
 

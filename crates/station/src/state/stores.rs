@@ -13,7 +13,7 @@ use super::State;
 use super::booking::may_be_clipped;
 use crate::clock::{Sighting, TOLERANCE};
 use crate::inputs::charge::{
-    Charges, Delivered, Filed, LONGEST_PROJECTION, Reading, Rows, in_future,
+    Charges, Delivered, Filed, LONGEST_PROJECTION, MAY_BE_KWH, Reading, Rows, in_future,
 };
 use crate::inputs::{CHARGE, Inputs};
 use crate::record::gain::{Gain, Gains};
@@ -118,6 +118,11 @@ impl State {
                     None => then(sighting.at.steady) - waited.unwrap_or_default(),
                 };
                 let came = gauges.date(id, came);
+                if !self.is_in_mwh(rows, &gauges) {
+                    for (store, row) in rows.all().filter(|it| rows.in_either_unit.contains(it.0)) {
+                        row.iter().for_each(|it| gauges.bar(store, *it));
+                    }
+                }
                 gauges.take(rows.all(), id.name.revision.into(), came);
             }
             last = charges.clone();
@@ -133,19 +138,50 @@ impl State {
         }
     }
 
+    /// A file in kWh whose stores are mostly all but empty looks just like one with a stuck gauge. So there, most
+    /// stores must be nearer to their figure than to a thousandth of it, by their last readings and outputs.
+    fn is_in_mwh(&self, rows: &Rows, gauges: &Gauges) -> bool {
+        let mut projections = BTreeMap::new();
+        let votes = rows.in_either_unit.iter().filter_map(|id| {
+            let ((time, figure), (then, mwh)) =
+                (*rows.by_store[id].as_ref().ok()?, gauges.newest(id)?);
+            let [from_then, from_now] = [then, time].map(|it| {
+                let project = || self.record.account.projection(Some(it), time);
+                projections
+                    .entry((it, time))
+                    .or_insert_with(project)
+                    .gain(id)
+                    .mwh
+            });
+            let miss = |it: f64| (mwh + from_then - from_now - it).abs();
+            Some(if miss(figure) < miss(figure / 1e3) {
+                1
+            } else {
+                -1
+            })
+        });
+        votes.sum::<i64>() > 0
+    }
+
     /// A store's latest reading, or why its last row is unusable. `None` if it has no row.
     fn live_row(&self, id: &str, filed: Option<&Filed>) -> Option<Reading> {
         let gauges = &self.readings.gauges;
         let filed = filed.map(|it| {
+            let is_unsure = it.document.rows.in_either_unit.contains(id)
+                && it.last.iter().any(|row| gauges.is_barred(id, *row));
             (
-                &it.last,
+                if is_unsure {
+                    Err(MAY_BE_KWH.into())
+                } else {
+                    it.last.clone()
+                },
                 gauges.came(&it.document.id).unwrap_or(self.time()),
             )
         });
-        let sampled = self.record.samples.charges.get(id).map(|it| (&it.0, it.1));
+        let sampled = self.record.samples.charges.get(id).cloned();
         // Whichever came last says whether the gauge is sound.
         let (row, came) = filed.into_iter().chain(sampled).max_by_key(|it| it.1)?;
-        Some(row.clone().and_then(|it| gauges.judge(id, it, came)))
+        Some(row.and_then(|it| gauges.judge(id, it, came)))
     }
 
     /// The same for a trial, whose time is its cycle's.

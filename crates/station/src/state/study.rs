@@ -19,7 +19,11 @@ impl State {
     /// The day to certify. Here and below, it gives `like` again if nothing has changed.
     pub fn study(&self, setting: &Setting, like: Option<&Case>) -> Result<Remarked, String> {
         self.trusted(setting)?;
-        self.check_age(METER).and(self.check_age(CHARGE))?;
+        self.check_age(METER)?;
+        // A charger needs no reading, so an old one can't be worse than none.
+        if (self.revision.charges.stores.iter()).any(|it| it.kind == grid::Kind::Battery) {
+            self.check_age(CHARGE)?;
+        }
         if self.revision.meter.1.is_empty() && self.record.samples.meter.is_none() {
             return Err(format!("{METER} has no reading"));
         }
