@@ -33,6 +33,8 @@ Each of four faults that we planted failed it within its 40 seeds: no merging, n
 
 It lets an area hold for any row that differs from an invalid point. The area's own tests pin which of those orders are clear.
 
+A routine `outages.csv` was suspected of ending a lapse for good. It ends one only where it agrees with the point's last state, as the operator's own cure would, and the point's next good state counts again. `a_routine_list_ends_no_lapse_of_a_trip_and_outlasts_no_later_state` pins that.
+
 ## Ties
 
 A point that stays on after the neighbour has taken the section means one of two things. Both breakers are closed for a transfer, or the section has come back unseen.

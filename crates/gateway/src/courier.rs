@@ -157,6 +157,7 @@ impl Courier {
         Memory {
             states: self.of_lot(Lot::Switchgear).filter_map(state).collect(),
             samples: backlog.copied().collect(),
+            undated: self.undated.clone().into(),
         }
     }
 
@@ -167,6 +168,7 @@ impl Courier {
             }
         }
         memory.samples.iter().for_each(|it| self.keep(it.0, it.1));
+        self.undated.extend(&memory.undated);
     }
 
     /// Whether the area goes by a network that is known not to be the real one.

@@ -143,7 +143,8 @@ impl Gauge {
     }
 
     /// As [`Self::take`]. The main link's good values count, and while it has none, the spare one's. So does a
-    /// move that the spare one tells of, since its server may send events there alone.
+    /// move that the spare one tells of, since its server may send events there alone. But that server may also lag,
+    /// so the main link is then asked, and a move that is dated before its last word doesn't count meanwhile.
     pub fn take_from(
         &mut self,
         feed: Feed,
@@ -161,6 +162,11 @@ impl Gauge {
         if feed == Feed::Spare && is_believed && !is_move {
             return false;
         }
+        let is_rival = feed == Feed::Spare && is_believed;
+        let tag = (object.tag).and_then(|it| it.time_by(&rules.zone, came.1 + CLOCK_ERROR));
+        if is_rival && tag.zip(self.last).is_some_and(|(tag, it)| tag < it.true_at) {
+            return true;
+        }
         let mut other = self.clone();
         other.lose();
         other.feed = feed;
@@ -168,7 +174,7 @@ impl Gauge {
         if other.reading(came.1, rules).is_ok() || feed == Feed::Main && !is_believed {
             *self = other;
         }
-        must_ask
+        must_ask || is_rival
     }
 
     /// `is_asked` says that it is of an interrogation or a scan, and no event. Returns whether to interrogate: a state with

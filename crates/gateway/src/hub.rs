@@ -317,6 +317,8 @@ impl Hub {
         if gauge.changes != changes && gauge.point.signal.is_state() {
             memory_bell.notify_one();
         }
+        // The main link's answer counts above the spare one's.
+        (self.wanted).extend((must_ask && feed == Feed::Spare).then_some(station));
         must_ask
     }
 
@@ -331,18 +333,11 @@ impl Hub {
         })
     }
 
-    /// Those of these stations of which the main link gives no point, or not one that has had a good value.
+    /// Those of these stations with a point of which the main link gives no good value.
     pub fn lacks(&self, stations: &[u16], now: Instant) -> HashSet<u16> {
-        let (mut barren, mut lacking) = (HashSet::from_iter(stations.iter().copied()), Vec::new());
-        for (&(station, address), &(area, gauge)) in &self.inputs {
-            if self.believes((Feed::Main, station), address, now) {
-                barren.remove(&station);
-            } else if self.areas[area].courier.gauges[gauge].last.is_some() {
-                lacking.push(station);
-            }
-        }
-        barren.extend(lacking.into_iter().filter(|it| stations.contains(it)));
-        barren
+        let own = self.inputs.keys().filter(|it| stations.contains(&it.0));
+        let lacking = own.filter(|it| !self.believes((Feed::Main, it.0), it.1, now));
+        lacking.map(|it| it.0).collect()
     }
 
     /// What was just taken may have waited since `since`.

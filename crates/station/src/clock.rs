@@ -37,6 +37,11 @@ impl Now {
     }
 }
 
+/// Differs for each machine, and each time that it boots.
+pub fn this_boot() -> String {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+}
+
 /// What the replicas said when they were asked the time.
 #[derive(Clone)]
 pub struct Answers {

@@ -27,7 +27,7 @@ use std::time::Duration;
 use agent::MeterLog;
 use disk::{Disk, RealDisk};
 use documents::Kept;
-use station::clock::Now;
+use station::clock::{Now, this_boot};
 use station::inputs::{self, Current, Horizon};
 use station::outputs::{self, Output};
 use station::past;
@@ -65,10 +65,6 @@ pub struct Surroundings {
     pub boot: String,
     /// A folder in the machine's memory, which outlasts the process.
     pub memory: Option<PathBuf>,
-}
-
-fn this_boot() -> String {
-    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
 }
 
 impl Surroundings {

@@ -539,6 +539,9 @@ fn a_spare_link_gives_only_the_points_that_the_main_one_lacks() {
     let lacks = |rig: &Rig| Vec::from_iter(rig.hub.lock().lacks(&[1], rig.now));
     assert_eq!(lacks(&rig), [1]);
     [6, 7].into_iter().for_each(|it| rig.set(it, CLOSED));
+    (1..=5).for_each(|it| rig.set(it, Value::Number(1.0)));
+    assert_eq!(lacks(&rig), [1]);
+    rig.set(8, CLOSED);
     assert!(lacks(&rig).is_empty());
     rig.set(7, Value::State(None));
     [6, 7]
@@ -546,8 +549,29 @@ fn a_spare_link_gives_only_the_points_that_the_main_one_lacks() {
         .for_each(|it| from_spare(&rig, it, OPEN, 0));
     from_spare(&rig, 6, OPEN, quality::INVALID);
     rig.set(7, Value::State(None));
-    assert_eq!((&*rig.states_after(0), lacks(&rig)), ("1 0 -", vec![1]));
+    assert_eq!((&*rig.states_after(0), lacks(&rig)), ("1 0 0", vec![1]));
     rig.set(7, CLOSED);
     rig.hub.lock().lose(Feed::Spare, &[1]);
-    assert_eq!((&*rig.states_after(0), lacks(&rig)), ("1 1 -", vec![]));
+    assert_eq!((&*rig.states_after(0), lacks(&rig)), ("1 1 0", vec![]));
+}
+
+#[test]
+fn a_move_on_the_spare_link_has_the_main_one_asked_and_counts_unless_it_is_older_than_that_ones_word()
+ {
+    for (age_s, state) in [(Some(0), "1"), (Some(9), "0"), (None, "1")] {
+        let mut rig = Rig::new();
+        let tripped = rig.object(6, OPEN, 0, 0);
+        rig.hub.lock().take((Feed::Main, 1), tripped, true, rig.now);
+        rig.after(5);
+        rig.hub.lock().wanted.clear();
+        let mut closing = rig.object(6, CLOSED, 0, age_s.unwrap_or(0));
+        closing.tag.take_if(|_| age_s.is_none());
+        rig.hub
+            .lock()
+            .take((Feed::Spare, 1), closing, false, rig.now);
+        assert!(rig.hub.lock().wanted.contains(&1), "{age_s:?}");
+        assert!(rig.states_after(5).starts_with(state), "{age_s:?}");
+        rig.hub.lock().take((Feed::Main, 1), tripped, true, rig.now);
+        assert!(rig.states_after(10).starts_with('0'));
+    }
 }

@@ -574,3 +574,26 @@ fn a_state_from_a_gateways_disk_undoes_nothing_that_it_has_told_since() {
     rig.tell("g", &[saved]);
     assert_eq!(rig.switched_off().0, [1]);
 }
+
+#[test]
+fn a_routine_list_ends_no_lapse_of_a_trip_and_outlasts_no_later_state() {
+    let rig = Rig::with_spurs();
+    let repeat = || {
+        rig.wait(SECOND);
+        rig.put("outages.csv", "id");
+        rig.guard();
+    };
+    rig.tell_one(PointKind::Outage, "farm", false);
+    rig.wait_minutes(31);
+    repeat();
+    assert_eq!(rig.switched_off(), (vec![], false));
+    rig.tell_one(PointKind::Outage, "farm", true);
+    for _ in 0..2 {
+        rig.wait_minutes(14);
+        repeat();
+        assert_eq!(rig.switched_off(), (vec![], true));
+    }
+    rig.wait_minutes(14);
+    repeat();
+    assert!(rig.digest().is_err_and(|it| it.contains("no good state")));
+}
