@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use agent::{MeterRows, Tie};
 use documents::{Document, Holdings, Id, Name, Revision, Snapshot};
@@ -28,6 +29,9 @@ const MOST_WAITING: usize = 4096;
 const MOST_UNREAD: usize = 4;
 /// How many verdicts outlast their documents, for senders who have yet to be told.
 const MOST_PAST: usize = 8192;
+
+/// A feed that sends a document to both copies does so within this time.
+const SENT_TOGETHER: Duration = Duration::from_mins(1);
 
 /// All that one review goes by.
 #[derive(Clone, Copy)]
@@ -351,6 +355,9 @@ impl Judge {
             for document in documents {
                 let name = &document.id.name;
                 let cause = match review_list.verdict(document) {
+                    _ if review_list.disputed.contains(name) && is_only_cut(review_list, name) => {
+                        continue;
+                    }
                     _ if review_list.disputed.contains(name) => format!(
                         "{name} came with two different contents: deliver it again, with a higher revision"
                     ),
@@ -550,6 +557,19 @@ fn disputed<'a>(
         [METER, CHARGE].contains(&&*it.file) && it.revision <= Revision::FIRST.amended()
     };
     (suspects.filter(|it| !is_own_reading(it) && holdings.is_disputed(it))).collect()
+}
+
+/// Whether all other bytes under that name are only the start of the accepted ones, and came before them or with them.
+/// Then the accepted ones are meant, whether an upload was cut or a number was used again. The 409 still raises its alarm.
+fn is_only_cut(review_list: &ReviewList, name: &Name) -> bool {
+    let holdings = review_list.holdings;
+    let all = holdings.of(&name.file).filter(|it| it.id.name == *name);
+    let (accepted, others): (Vec<_>, Vec<_>) = all.partition(|it| holdings.is_accepted(&it.id));
+    let [whole] = accepted[..] else { return false };
+    others.len() + 1 == holdings.digests(name).len()
+        && (others.iter()).all(|it| {
+            whole.bytes.starts_with(&it.bytes) && it.arrived < whole.arrived + SENT_TOGETHER
+        })
 }
 
 fn explain(document: &Document, cause: &str) -> String {

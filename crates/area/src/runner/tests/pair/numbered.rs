@@ -146,6 +146,25 @@ async fn two_contents_under_one_revision_count_as_invalid_at_both_copies() {
 }
 
 #[tokio::test]
+async fn the_start_of_an_accepted_list_disputes_it_only_if_that_came_much_later() {
+    for (later_s, is_disputed) in [(0, false), (600, true)] {
+        let copies = Copies::in_step("id").await;
+        copies.active.put_as("outages@2.csv", FARM_IS_OUT);
+        let whole = copies.active.station.kept.holdings();
+        let came = whole.of(OUTAGES).next_back().unwrap().arrived + Duration::from_secs(later_s);
+        copies
+            .active
+            .keep("outages@2.csv".parse().unwrap(), "id", came);
+        copies.active.station.judge();
+        assert_eq!(
+            copies.active.in_force().refused.contains_key(OUTAGES),
+            is_disputed
+        );
+        assert_eq!(copies.active.read(OUTAGES), FARM_IS_OUT);
+    }
+}
+
+#[tokio::test]
 async fn a_claimant_that_lacks_a_noted_list_holds_until_that_or_a_higher_one_comes() {
     for (name, text, is_enough) in [
         ("outages@5.csv", FARM_IS_OUT, true),
