@@ -1,9 +1,11 @@
 # moved-section-is-paid
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model, in [the work on 0.6.0](../leads-payments.md).
 - **How it showed:** A tie moved a section after the gate, and its area was paid 71.04 for doing nothing.
 - **Cause:** A statement compares the meter with the plan at the gate, which has the section on its old side.
-- **Tried:** None yet. The manual states the rule. Such periods could be marked, or the section's plan taken out.
-- **Test:** `tests/bugs/payments/moved-section-is-paid.py`, an expected failure.
+- **Fix:** Each report of a switch adds a record to the scheduled periods whose share of the section it changes, and the statement adds that to the plan. Only commands that are new in this release do so, so no earlier statement changes.
+- **Rejected:** Leaving such a period unpaid, since an area that held its setpoint through the switch has delivered.
+- **Cost:** A new command and a new kind of record. The section counts at its last declared figure, which a switch that is reported hours late may no longer suit.
+- **Test:** `tests/bugs/payments/moved-section-is-paid.py`, also with `--halfway`.

@@ -66,7 +66,7 @@ pub enum Command {
     /// The same.
     AddTieV8(AddTie, u64),
     DeclareV5(Declare, bool),
-    /// An administrator's, with `None`. Up to log version 8, a neighbour's came with its name.
+    /// Of log version 8 or earlier: an administrator's with `None`, or a neighbour's with its name.
     Switch(Option<String>, Switch),
     Report(Report),
     /// With its deadline.
@@ -128,6 +128,8 @@ pub enum Command {
     /// A neighbour's, with when it first had that news.
     ReportSwitch(String, Switch, Option<Timestamp>),
     Sweep(crate::Sweep),
+    /// An administrator's.
+    SetFeeder(Switch),
 }
 
 /// Opens cycle 1.

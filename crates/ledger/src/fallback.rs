@@ -251,7 +251,7 @@ impl Ledger {
         (gained != 0).then_some((gained, self.section_load(area, id)?))
     }
 
-    fn section_load(&self, area: &str, id: &str) -> Option<[f64; 2]> {
+    pub(crate) fn section_load(&self, area: &str, id: &str) -> Option<[f64; 2]> {
         let declared = |area: &str| self.areas[area].fallback.sections.get(id).copied();
         declared(area).or(declared(self.ties[id].other(area)))
     }

@@ -46,7 +46,8 @@ use serde::{Deserialize, Serialize};
 
 pub use accounts::{
     AddReadings, Booked, Booking, Course, Line, MAX_READINGS, Mean, MeterReading, Metered,
-    MeteredV6, Metering, Rank, Target, mark_whole_periods, period_of, samples_under, statement,
+    MeteredV6, Metering, Moved, Rank, Target, mark_whole_periods, period_of, samples_under,
+    statement,
 };
 pub use bounds::check_summary;
 pub use checks::{MAX_ALARMS, MAX_NOTE_BYTES, MAX_SUCCEEDED, MAX_TEXT_BYTES, check_name};
@@ -207,7 +208,14 @@ impl Ledger {
             Command::Reject(stamp, cause) => self.reject(stamp, cause, step),
             Command::Switch(by, switch) => self.switch(by, switch, step),
             Command::ReportSwitch(area, switch, came) => {
-                self.report_switch(area, switch, came, step)
+                self.booking_moves(switch.tie.clone(), step, |ledger, step| {
+                    ledger.report_switch(area, switch, came, step)
+                })
+            }
+            Command::SetFeeder(switch) => {
+                self.booking_moves(switch.tie.clone(), step, |ledger, step| {
+                    ledger.switch(None, switch, step)
+                })
             }
             Command::SwitchThatCameV8(area, switch, came) => {
                 self.switch_that_came(area, switch, came, step)

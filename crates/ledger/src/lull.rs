@@ -62,7 +62,7 @@ impl Ledger {
             Command::Start(start) => is_named(&start.area),
             Command::Claim(claim, _) => is_named(&claim.start.area),
             Command::CallRoll(found) => found.iter().any(|it| it.is_silent && is_named(&it.area)),
-            Command::Switch(..) | Command::ReportSwitch(..) => true,
+            Command::Switch(..) | Command::ReportSwitch(..) | Command::SetFeeder(_) => true,
             other => other.is_order(),
         }
     }

@@ -6,7 +6,7 @@ use summary::Digest;
 
 use crate::accounts::FiledRows;
 use crate::{
-    Booked, Ended, Frozen, Inputs, InputsV7, Metered, MeteredV6, Published, Report, Version,
+    Booked, Ended, Frozen, Inputs, InputsV7, Metered, MeteredV6, Moved, Published, Report, Version,
 };
 
 /// One row of the archive. Add new kinds at the end: the archive stores the position.
@@ -38,6 +38,7 @@ pub enum Record {
     },
     /// The state that a published schedule was judged against, and each area's drift.
     Frozen(Frozen, Vec<Option<f64>>),
+    Moved(Moved),
 }
 
 /// Each kind of record is archived apart, so that a query reads only its own kind.
@@ -75,7 +76,7 @@ impl Record {
             Self::Inputs { .. } | Self::InputsV7 { .. } => Shelf::Inputs,
             Self::Seal(shelf, _) => *shelf,
             Self::Booked(_) => Shelf::Booked,
-            Self::MeteredV6(_) | Self::Metered(_) => Shelf::Metered,
+            Self::MeteredV6(_) | Self::Metered(_) | Self::Moved(_) => Shelf::Metered,
             Self::Rows(_) => Shelf::Rows,
         }
     }
@@ -95,6 +96,7 @@ impl Record {
             Self::MeteredV6(metered) => metered.cycle,
             Self::Metered(metered) => metered.cycle,
             Self::Rows(rows) => rows.cycle,
+            Self::Moved(moved) => moved.cycle,
         }
     }
 

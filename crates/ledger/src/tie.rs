@@ -190,7 +190,7 @@ impl Tie {
     }
 
     /// A tie that no switch has given spells has one, or two if an older log switched it.
-    fn known_spells(&self) -> Cow<'_, [Spell]> {
+    pub(crate) fn known_spells(&self) -> Cow<'_, [Spell]> {
         if !self.spells.is_empty() {
             return Cow::Borrowed(&self.spells);
         }
@@ -256,7 +256,8 @@ impl Tie {
         (place, around.unwrap_or_default())
     }
 
-    fn fills_gap(&self, feeder: &str, at: Timestamp) -> bool {
+    /// Whether a switch of that date lies between two that both gave it to the other neighbour.
+    pub fn fills_gap(&self, feeder: &str, at: Timestamp) -> bool {
         let (_, around) = self.place(at);
         !around.is_empty() && around.iter().all(|it| it.feeder != feeder)
     }

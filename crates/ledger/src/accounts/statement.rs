@@ -66,8 +66,13 @@ pub fn statement(
 ) -> Vec<Line> {
     let (mut cycles, mut means, mut verdicts) = (Vec::new(), HashMap::new(), HashMap::new());
     let (mut sums, mut rows) = (HashMap::new(), HashMap::<_, Rows>::new());
+    let mut moves = HashMap::<_, [f64; 2]>::new();
     for record in records {
         match record {
+            Record::Moved(it) => {
+                let sum = moves.entry((it.cycle, &it.area)).or_default();
+                *sum = [0, 1].map(|axis| sum[axis] + it.exchange[axis]);
+            }
             Record::Booked(it) => cycles.push(it),
             Record::MeteredV6(it) => _ = sums.insert((it.cycle, &it.area, it.start), it.mean),
             Record::Metered(it) => _ = means.insert((it.cycle, &it.area, it.start), &it.mean),
@@ -106,7 +111,8 @@ pub fn statement(
                     (_, Some(_)) => mean(rows, start),
                     (None, None) => Mean::Unread,
                 };
-                lines.push(it.line(cycle, start, verdict, mean));
+                let moved = moves.get(&(cycle, &it.area)).copied();
+                lines.push(it.line((cycle, start), verdict, mean, moved));
             }
             start += PERIOD;
         }
@@ -115,8 +121,20 @@ pub fn statement(
 }
 
 impl Booking {
-    fn line(&self, cycle: u64, start: Timestamp, verdict: Option<Verdict>, mean: Mean) -> Line {
-        let plan = self.target.and_then(|it| it.plan).map(rounded);
+    fn line(
+        &self,
+        (cycle, start): (u64, Timestamp),
+        verdict: Option<Verdict>,
+        mean: Mean,
+        moved: Option<[f64; 2]>,
+    ) -> Line {
+        let with_moves =
+            |plan: [f64; 2]| moved.map_or(plan, |it| [0, 1].map(|axis| plan[axis] + it[axis]));
+        let plan = self
+            .target
+            .and_then(|it| it.plan)
+            .map(with_moves)
+            .map(rounded);
         let setpoint = self.target.map(|it| rounded(it.setpoint));
         let [price_per_mwh, price_per_mvarh] =
             rounded([self.prices.per_mwh, self.prices.per_mvarh]);

@@ -364,7 +364,7 @@ impl Player {
                     Some(area) => {
                         Command::ReportSwitch(area, switch, words.options.get("came").map(|_| came))
                     }
-                    None => Command::Switch(None, switch),
+                    None => Command::SetFeeder(switch),
                 }
             }
             ["report", area, verdict] => {

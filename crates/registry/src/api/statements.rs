@@ -192,6 +192,7 @@ impl Visit<'_> {
             let found = self.list(shelf, None, span, |record| match record {
                 Record::MeteredV6(it) => areas.contains(&it.area).then_some(record),
                 Record::Metered(it) => areas.contains(&it.area).then_some(record),
+                Record::Moved(it) => areas.contains(&it.area).then_some(record),
                 Record::Report(it) => areas.contains(&it.area).then_some(record),
                 _ => None,
             });

@@ -259,7 +259,7 @@ impl Visit<'_> {
     ) -> Result<Done, Error> {
         let identity = &self.caller.identity;
         if identity.role == Role::Admin {
-            return self.commit(switch, |it| Command::Switch(None, it)).await;
+            return self.commit(switch, Command::SetFeeder).await;
         }
         self.read(|ledger| {
             let tie = ledger.tie(&switch.tie);
