@@ -172,7 +172,9 @@ async fn a_summary_is_saved_only_after_the_reading_that_came_before_it() {
 #[tokio::test]
 async fn a_switch_that_comes_after_a_higher_one_is_not_reported() {
     let rig = Rig::start().await;
-    for (revision, feeder, minutes, answer) in [(6, "b", 7, "200"), (5, "a", 8, "409")] {
+    // The second is of an earlier switch, which the registry's history already has.
+    let all = [(6, "b", 7, "200"), (5, "a", 8, "200"), (4, "a", 6, "409")];
+    for (revision, feeder, minutes, answer) in all {
         let path = |ending| rig.path(&format!("ties@{revision}.csv{ending}"));
         let text = format!("time,tie,feeder\n{},t,{feeder}", before_noon(minutes));
         std::fs::write(path(""), text).unwrap();

@@ -110,7 +110,9 @@ impl Switches {
             let rows = rows.and_then(|it| review_list.arrivals.admit_switches(&it).map(|()| it));
             let verdict = match rows {
                 Err(cause) => Verdict::Refused(cause),
-                Ok(_) if self.is_passed(document, ties) => Verdict::Replaced,
+                Ok(rows) if self.is_passed(document, ties) && !self.has_past(document, &rows) => {
+                    Verdict::Replaced
+                }
                 Ok(rows) => {
                     self.0.insert(document.id.clone(), rows.into());
                     Verdict::Accepted
@@ -124,6 +126,16 @@ impl Switches {
     /// of those, which a file about another tie doesn't make up for.
     pub fn is_passed(&self, document: &Document, ties: &[Tie]) -> bool {
         self.higher(document).next().is_some() && self.awaited(document, ties).is_empty()
+    }
+
+    /// Whether some row is of a switch that higher revisions only undo later, so that readings may have seen it.
+    fn has_past(&self, document: &Document, rows: &[Switch]) -> bool {
+        rows.iter().any(|own| {
+            let higher = self.higher(document).flat_map(|it| it.iter());
+            let higher = Vec::from_iter(higher.filter(|it| it.tie == own.tie));
+            higher.iter().all(|it| it.at > own.at)
+                && higher.last().is_some_and(|it| it.feeder != own.feeder)
+        })
     }
 
     fn higher(&self, document: &Document) -> impl Iterator<Item = &Arc<[Switch]>> {

@@ -3,13 +3,14 @@
 //! A switch is an event, so it waits in the record, whatever comes after it. Each tie's standing row is
 //! repeated at every start, since the registry knows a report that it has had before.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use agent::Setting;
 use documents::Revision;
 use jiff::{SignedDuration, Timestamp};
 use protocol::Error;
 
+use super::tie_points::objector;
 use super::{Job, State};
 use crate::inputs::{Switch, TIE_SWITCHES};
 use crate::record::{Entry, Record};
@@ -23,6 +24,12 @@ pub struct Switching {
     last: BTreeMap<String, (Timestamp, String)>,
     /// By tie, the revision of the row that stands. `None` until it has seen the inputs.
     standing: Option<BTreeMap<String, Revision>>,
+    /// By tie, the last report that a point has made by opening, to end a dispute.
+    pub(super) openings: BTreeMap<String, Switch>,
+    /// Rows that came after a higher revision, and are of an earlier switch than that one's.
+    late: Vec<Switch>,
+    /// The rows that it has gone through.
+    seen: BTreeSet<(Revision, String)>,
     sending: Option<Switch>,
     /// By tie, why its first was not taken, and whether it waits for the next tick.
     refused: BTreeMap<String, (String, bool)>,
@@ -57,6 +64,8 @@ pub struct Sending {
     pub switch: Switch,
     /// Whether it may be left from before a long stop, in which another copy ran.
     may_be_old: bool,
+    /// Whether it is only to end a dispute that points have raised. If both sides open, the first report does that.
+    is_opening: bool,
     /// When a point last showed it, if one does.
     pub shown: Option<Timestamp>,
 }
@@ -67,6 +76,7 @@ impl Sending {
         let place = queue.iter().position(|it| *it == self.switch);
         self.switch
             .is_overtaken(&queue[place.unwrap_or(queue.len())..], area, tie)
+            || self.is_opening && objector(tie).is_none()
             || self.may_be_old && tie.may_have_forgotten(area, self.switch.at)
     }
 }
@@ -93,13 +103,18 @@ impl Switch {
 }
 
 impl State {
-    /// A row below the revision that stands is never reported, since it would dispute its tie.
+    /// A row below the revision that stands would dispute its tie, so it is left to [`Self::report_late_switches`].
     pub(super) fn take_switches(&mut self) {
         let (rows, mut news) = (&self.revision.switches, Vec::new());
         let is_repeated = self.switching.standing.is_none();
         let standing = self.switching.standing.get_or_insert_default();
+        let seen = rows.iter().map(|it| (it.0, it.1.tie.clone())).collect();
+        let seen = std::mem::replace(&mut self.switching.seen, seen);
         for (revision, switch) in rows {
-            if standing.get(&switch.tie).is_none_or(|it| it < revision) {
+            let is_new = !is_repeated && !seen.contains(&(*revision, switch.tie.clone()));
+            if is_new && standing.get(&switch.tie).is_some_and(|it| it > revision) {
+                self.switching.late.push(switch.clone());
+            } else if standing.get(&switch.tie).is_none_or(|it| it < revision) {
                 standing.insert(switch.tie.clone(), *revision);
                 news.retain(|it: &Switch| !is_repeated || it.tie != switch.tie);
                 news.push(Switch {
@@ -170,6 +185,34 @@ impl State {
         self.queue_switches(Vec::from_iter(retractions));
     }
 
+    /// A reading may be from between a late row's switch and the next. The registry files such a row in its place,
+    /// but disputes the tie, so the standing row follows with a date just after the last. That is done only while
+    /// the feeder rests on this area's word.
+    fn report_late_switches(&mut self) {
+        let settled = |it: &&Setting| it.is_live && !self.awaits_switch(it);
+        let (Some(setting), Ok(inputs)) =
+            (self.heard.as_ref().filter(settled), &self.revision.value)
+        else {
+            return;
+        };
+        let Some(late) = self.switching.late.pop() else {
+            return;
+        };
+        let tie = setting.ties.get(&late.tie).filter(|tie| {
+            let own = tie.reports.get(&inputs.area.settings.id);
+            !tie.disputed
+                && own.is_some_and(|it| (&it.feeder, it.at) == (&tie.feeder, tie.switched_at))
+                && late.feeder != tie.feeder
+                && tie.fills_gap(&late.feeder, late.at)
+        });
+        let again = tie.map(|tie| Switch {
+            at: tie.switched_at + SignedDuration::from_millis(2),
+            feeder: tie.feeder.clone(),
+            ..late.clone()
+        });
+        self.queue_switches(again.map(|it| [late, it]).into_iter().flatten());
+    }
+
     /// Each tie's switches go in order. One that is refused holds up no other tie.
     pub(super) fn pass_on_switches(&mut self, is_tick: bool) {
         if self.is_waiting() {
@@ -177,6 +220,7 @@ impl State {
         }
         self.claim_ties();
         self.report_retractions();
+        self.report_late_switches();
         let (own, queue) = (&mut self.switching, &self.record.switches);
         own.refused.values_mut().for_each(|it| it.1 &= !is_tick);
         let due = queue
@@ -186,7 +230,9 @@ impl State {
         if let Some(switch) = next.filter(|_| own.sending.is_none()).cloned() {
             own.sending = Some(switch.clone());
             let may_be_old = switch.is_receipt || self.role.is_paired && !self.role.is_confirmed;
+            let is_opening = own.openings.get(&switch.tie) == Some(&switch);
             self.order(Job::Switch(Sending {
+                is_opening,
                 shown: self.last_shown(&switch),
                 switch,
                 may_be_old,

@@ -20,7 +20,7 @@ const TRANSFER: SignedDuration = SignedDuration::from_secs(10);
 const JUST: SignedDuration = SignedDuration::from_millis(1);
 
 /// The area whose point has disputed the tie, if that is why it is disputed.
-fn objector(tie: &Tie) -> Option<&String> {
+pub(super) fn objector(tie: &Tie) -> Option<&String> {
     let mut reports = tie.reports.iter().filter(|_| tie.disputed);
     let own = reports.find(|(area, it)| it.feeder == **area && it.at + JUST == tie.switched_at);
     own.map(|it| it.0)
@@ -127,7 +127,11 @@ impl State {
                 ..self.own_switch(name, at)?
             })
         });
-        self.queue_switches(Vec::from_iter(claims));
+        let claims = Vec::from_iter(claims);
+        let own = self.own_id().cloned();
+        let openings = claims.iter().filter(|it| Some(&it.feeder) != own.as_ref());
+        (self.switching.openings).extend(openings.map(|it| (it.tie.clone(), it.clone())));
+        self.queue_switches(claims);
     }
 
     /// What a valid point has to report. A state that is only repeated keeps its date, so neighbours can't trade

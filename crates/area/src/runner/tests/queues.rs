@@ -160,8 +160,12 @@ fn every_switch_from_a_stop_is_reported_in_order_and_no_lower_one() {
     plant.put_unseen("ties.csv", "time,tie,feeder");
     plant.start();
     assert_eq!(plant.waiting_switches(), ["b", "a"]);
-    let late = plant.rig.send("ties@6.csv", &switch(-8.0, "b"));
-    assert!(late.unwrap_err().starts_with("409"));
+    // Only one that is of an earlier switch may add to the history.
+    for (name, minutes, feeder) in [("ties@3.csv", -6.0, "b"), ("ties@4.csv", -8.0, "a")] {
+        let late = plant.rig.send(name, &switch(minutes, feeder));
+        assert!(late.unwrap_err().starts_with("409"));
+    }
+    plant.rig.send("ties@6.csv", &switch(-8.0, "b")).unwrap();
     assert_eq!(plant.waiting_switches(), ["b", "a"]);
 }
 
