@@ -10,9 +10,6 @@ All those whose accounts say "No release has it", and the pacing of edited sched
 
 - A script whose meter reading is false may now get `unverifiable` at once, and hold without reaching its trigger. `switch-waits-for-verification` did. `late-reading-overfills-account` now states no errors for that reason, and nobody has seen it catch its bug since.
 - The upgrade tests give every area a huge `max_age`, so none runs with the default ages.
-- The scheduler's alarm for a list that went ahead of a refused case lost its unit test.
-- The tests of spare columns no longer check which advice a refusal gives.
-- `old-ack-confirms-other-bytes` was mended in the manual's recipe alone, so its script holds on 0.6.0 too.
 - `the_lines_that_some_guides_stand_for_never_change` no longer pins days with unsplit droops, which 0.6.0's evidence has. It needs a second assertion, with the old digest.
 - The Python client's test of alarms now has a refused fallback, and not a refused summary.
 - The console's test of stragglers once failed under load.
@@ -24,11 +21,9 @@ All those whose accounts say "No release has it", and the pacing of edited sched
 | Outputs | Held energy doesn't move with a battery across a tie |
 | | A gateway with a dead link holds the exchange, while the meter's check expects the outputs |
 | | A proof of 0.6.0 for a droop through 1 pu has been checked only by the pinned areas |
-| Points | A routine repeat of `outages.csv` may end a point's lapse for good. A second link's stale state may overwrite a later trip |
-| | After a silent cut, the gateway dates stale meter values as new for about 35 s |
-| Lists | `Rows::fill` ignores units. `ties.csv` ignores its lot's fate. With over 16 refused `ties.csv`, the oldest one's tie may be forgotten |
+| Points | After a silent cut, the gateway dates stale meter values as new for about 35 s. A fallback may rest on a reading of half an hour ago anyway, so that can only put 4% of one period's mean at the last value |
+| Lists | `ties.csv` ignores its lot's fate. With over 16 refused `ties.csv`, the oldest one's tie may be forgotten |
 | | An area has no alarm for a list that went ahead of a refused network |
-| | A `unit` of `kW_AC` is refused, but a `state` of `OS` passes as a region |
 | Copies | Removing a tie from a pair's configs in turns blocks the handover |
 | | No role has been run with each of its disks hung in turn |
 | Registry | A crowded client may take 10 s to leave a hung replica. Retries at a full disk use up an area's allowance |

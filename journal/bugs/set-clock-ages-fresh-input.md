@@ -10,4 +10,4 @@ State: open. Rank 2.
 - **Fix:** The journal notes the age of each document in use, with the boot clock and the registry's time at that moment. A process of the same boot carries it on by the boot clock, and one of a later boot by the registry's time. The note is made again when that time is first told, or moves.
 - **Limits:** Only its stamp dates a document that no process had in use, such as one that came during a stop. So does one whose note a power cut has lost, or that came in an earlier boot which never reached the registry. A standby that is sent a document after the sender's clock was set gets the age of that stamp.
 - **Test:** `tests/bugs/inputs/set-clock-ages-fresh-input.py`, which failed without the fix, and a test in `crates/area/src/runner/tests/clocks.rs`.
-- **Still open:** The limits above make fresh input pass for old, or old for fresh. Readings could be aged by their own dates. `tests/bugs/inputs/set-clock-ages-fresh-input.py --stopped` shows that, as an expected failure.
+- **Still open:** The limits above make fresh input pass for old, or old for fresh. Ageing readings by their own dates is no cure: a marker that is an hour older than its rows is also what a meter with a fast clock leaves, and those rows are stale. `tests/bugs/inputs/set-clock-ages-fresh-input.py --stopped` shows that, as an expected failure.
