@@ -8,26 +8,45 @@ use anyhow::Result;
 use crate::folders::{CONFIG, read_config};
 use crate::parcel::inside;
 
+// What an area writes in each of its folders. A star stands for any part of a name. A name that is missing here
+// only leaves a file behind.
+const INPUT: &str = "kept/* kept/bases/* kept/meter/* .gateway-readings *.ack";
+const KEYS: &str = "ca.pem identity.pem first.pem renewer.pem spare-*.pem spare-*.renewer \
+    addresses-*.json members-*.json past-*.json points-*.json";
+const STATE: &str = "journal journal.behind claims homes proved-periods status.json api-token *.socket *.draft \
+    meter/* pages/pages-* proofs/*";
+const OUTPUTS: &str =
+    "now.csv running.csv setpoints.csv devices.csv schedule.json incarnation *.draft";
+const ARCHIVE: &str = "cycle-*.proof stored/*";
+const ARCHIVED_PAGES: &str = "pages/pages-*";
+const MARK: &str = ".flexgate-owner";
+
 /// Whatever else a person has put in it stays. It blocks.
 pub fn clear(area: &Path) -> Result<()> {
-    let config = read_config(area)?;
-    let store = (config.archive_store.iter()).flat_map(|it| &it.folder);
-    let mut spared = Vec::from_iter(store.map(|it| area.join(it)));
-    spared.push(config.folder.join(documents::KEPT).join("replaced"));
-    let keys = &config.registry.identity.0;
-    let folders = [&config.folder, &config.state, keys].into_iter();
-    let folders = folders.chain(&config.outputs).chain(&config.archive);
-    let mut own = Vec::from_iter(folders.cloned());
-    own.extend(config.named_files().map(|it| area.join(it)));
-    own.push(config.folder.join(documents::KEPT));
-    own.push(area.join(station::Standby::SOCKET));
-    // The config goes last, so that a try which is cut short is made again.
-    spared.push(area.join(CONFIG));
-    for path in own.iter().filter(|it| inside(area, it).is_some()) {
-        // Keys or inputs may lie beside the config, and then its other folders are not theirs.
-        let is_top = path.components().eq(area.components());
-        remove(path, &spared, if is_top { 1 } else { usize::MAX });
+    let config = read_config(area)?.with_default_archive();
+    let outputs = station::outputs_folder(&config);
+    let mut folders = vec![
+        (&config.folder, INPUT),
+        (&config.registry.identity.0, KEYS),
+        (&config.state, STATE),
+        (&outputs, OUTPUTS),
+    ];
+    if let Some(archive) = &config.archive {
+        folders.push((archive, ARCHIVE));
+        // A proof that was set aside as unreadable has not moved, and needs its pages.
+        let is_whole = matching(archive, "*.unreadable-*").next().is_none();
+        folders.extend(is_whole.then_some((archive, ARCHIVED_PAGES)));
     }
+    let mut own = Vec::from_iter(config.named_files().map(|it| area.join(it)));
+    own.push(area.join(station::Standby::SOCKET));
+    for (folder, patterns) in folders {
+        let patterns = patterns.split(' ').chain([MARK]);
+        own.extend(patterns.flat_map(|it| matching(folder, it)));
+    }
+    for path in own.iter().filter(|it| inside(area, it).is_some()) {
+        fs::remove_file(path).ok();
+    }
+    // The config goes last, so that a try which is cut short is made again.
     fs::remove_file(area.join(CONFIG))?;
     remove_empty(area);
     Ok(())
@@ -37,17 +56,20 @@ fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> {
     folder.read_dir().into_iter().flatten().flatten()
 }
 
-fn remove(path: &Path, spared: &[PathBuf], depth: usize) {
-    let is_unreadable = path.extension().and_then(|it| it.to_str());
-    let is_unreadable = is_unreadable.is_some_and(|it| it.starts_with("unreadable-"));
-    if is_unreadable || spared.iter().any(|it| it == path) {
-        return;
-    }
-    match (path.symlink_metadata().is_ok_and(|it| it.is_dir()), depth) {
-        (false, _) => drop(fs::remove_file(path)),
-        (true, 0) => {}
-        (true, _) => entries(path).for_each(|it| remove(&it.path(), spared, depth - 1)),
-    }
+fn matching(folder: &Path, pattern: &str) -> impl Iterator<Item = PathBuf> {
+    let (within, pattern) = pattern.rsplit_once('/').unwrap_or(("", pattern));
+    let files = Vec::from_iter(entries(&folder.join(within)));
+    let files = files.into_iter();
+    (files.filter(move |it| fits(&it.file_name().to_string_lossy(), pattern))).map(|it| it.path())
+}
+
+fn fits(name: &str, pattern: &str) -> bool {
+    let Some((head, rest)) = pattern.split_once('*') else {
+        return name == pattern;
+    };
+    let fits_rest =
+        |name: &str| (0..=name.len()).any(|at| name.get(at..).is_some_and(|it| fits(it, rest)));
+    name.strip_prefix(head).is_some_and(fits_rest)
 }
 
 fn remove_empty(folder: &Path) {
@@ -63,7 +85,7 @@ fn only_what_a_move_took_along_is_deleted() {
         "input/kept/outages@1.csv",
         "state/proofs/1",
         "archive/cycle-1.proof",
-        "archive/pages/a",
+        "archive/stored/cycle-1.proof",
         "s3-keys",
     ];
     let others = [
@@ -71,6 +93,11 @@ fn only_what_a_move_took_along_is_deleted() {
         "archive/cycle-2.proof.unreadable-5",
         "input/kept/replaced/outages.csv",
         "store/proof",
+        "archive/pages/pages-a",
+        "archive/old/cycle-1.proof",
+        "input/README.txt",
+        "keys/earlier/first.pem",
+        "state/notes.txt",
     ];
     for spared in [&others[..], &[]] {
         let top = tempfile::tempdir().unwrap();
@@ -79,6 +106,8 @@ fn only_what_a_move_took_along_is_deleted() {
             fs::create_dir_all(file.parent().unwrap()).unwrap();
             fs::write(file, "").unwrap();
         }
+        fs::create_dir_all(area.join("archive/pages")).unwrap();
+        fs::write(area.join("archive/pages/pages-a"), "").unwrap();
         let config = "folder = 'input'\nstate = 'state'\narchive = 'archive'
             [archive_store]\nfolder = 'store'\ncredentials = 's3-keys'
             [registry]\nreplicas = ['localhost:7400']\nidentity = 'keys'";
