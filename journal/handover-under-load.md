@@ -22,3 +22,8 @@ The standby also fell behind. A document took two calls, one to learn that it wa
 - **A wanted document that has been replaced brings all newer ones.** That costs nothing while the link keeps up.
 
 A quiet area is handed over as before, since all of that begins only after 5 s.
+
+## Two old suspicions
+
+`tests/bugs/soak/moves-soak.py` drains, moves and pauses a pool of three under a feed that sends nothing twice. In three seeds of 12 steps, on busy cores, 76 of 371 lists got 202.
+Both copies always came to have the last one, and no drain or move left a gap. So neither a 202 that needs sending again nor a handover with no outputs was seen. That is no proof against them.

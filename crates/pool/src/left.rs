@@ -14,7 +14,7 @@ const INPUT: &str = "kept/* kept/bases/* kept/meter/* .gateway-readings *.ack";
 const KEYS: &str = "ca.pem identity.pem first.pem renewer.pem spare-*.pem spare-*.renewer \
     addresses-*.json members-*.json past-*.json points-*.json";
 const STATE: &str = "journal journal.behind claims homes proved-periods status.json api-token *.socket *.draft \
-    meter/* pages/pages-* proofs/*";
+    meter/* pages/pages-* proofs/* results/*";
 const OUTPUTS: &str =
     "now.csv running.csv setpoints.csv devices.csv schedule.json incarnation *.draft";
 const ARCHIVE: &str = "cycle-*.proof stored/*";

@@ -2,7 +2,7 @@
 //! disk or a long day holds up no withdrawal.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, TryLockError};
 use std::time::Duration;
 
 use agent::{HUNG_AFTER, Setting, Site};
@@ -14,7 +14,7 @@ use station::clock::{Answers, Moment};
 use station::inputs::Switch;
 use station::outputs::Writing;
 use station::record::Entry;
-use station::state::{Event, Job, Sending, TICK};
+use station::state::{Event, Job, Sending, State, TICK};
 use station::status::CUT_OFF;
 use tokio::time::{sleep, timeout};
 
@@ -26,6 +26,9 @@ const ANSWER: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_mins(1);
 /// How often it asks which copy is active. If another takes over, this much more is in doubt.
 const CONFIRM_EVERY: Duration = Duration::from_secs(10);
+
+/// How soon a reader looks again at files that are being replaced.
+const WRITING: Duration = Duration::from_millis(20);
 
 impl StationRunner {
     pub async fn run(self: &Arc<Self>, jobs: Jobs, client: &Client) -> Infallible {
@@ -186,6 +189,26 @@ impl StationRunner {
             }
             Job::JudgeAgain => self.judge(),
             Job::AskTime | Job::Switch(_) => unreachable!("it needs the registry"),
+        }
+    }
+
+    /// Looks at the outputs between two writings, or beside one that changes no rows or has hung. The look is told
+    /// whether the process has stopped. No thread waits for a writing, since one that hangs would take them all.
+    pub(super) async fn between_writings<T: Send + 'static>(
+        self: &Arc<Self>,
+        look: impl Fn(&Self, bool) -> T + Clone + Send + 'static,
+    ) -> T {
+        loop {
+            let (mut written, look) = (self.written.subscribe(), look.clone());
+            let attempt = move |it: &Self| match it.is_stopped.try_lock() {
+                Ok(is_stopped) => Some(look(it, *is_stopped)),
+                Err(TryLockError::Poisoned(is_stopped)) => Some(look(it, *is_stopped.into_inner())),
+                Err(_) => (!it.step(State::is_replacing_rows)).then(|| look(it, false)),
+            };
+            if let Some(seen) = self.blocking(attempt).await {
+                return seen;
+            }
+            _ = tokio::time::timeout(WRITING, written.changed()).await;
         }
     }
 

@@ -141,6 +141,8 @@ pub struct StationRunner {
     past: past::PastFile,
     /// Held while output files are replaced.
     is_stopped: Mutex<bool>,
+    /// Held while a pool's reader is given those files, so that a disk that hangs takes one thread.
+    reading_outputs: Arc<tokio::sync::Mutex<()>>,
     /// Held while a gateway's readings are copied to the input folder.
     copying_samples: Mutex<()>,
     pub(crate) solver: Arc<Solver>,

@@ -159,6 +159,7 @@ impl StationRunner {
             outputs: outputs_folder(config),
             outputs_timestamp: found.outputs_timestamp,
             is_stopped: Mutex::default(),
+            reading_outputs: Arc::default(),
             copying_samples: Mutex::default(),
             solver: solver.into(),
             verified_in: Mutex::default(),

@@ -1,7 +1,7 @@
 //! A station as its machine's pool sees it.
 
 use std::convert::Infallible;
-use std::sync::{Arc, TryLockError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -11,15 +11,12 @@ use station::outputs;
 use station::state::State;
 use station::status::STANDBY;
 use tokio::sync::watch;
-use tokio::time::timeout;
 
 use super::pair::{Counting, Pair, Place, Role, Whereabouts};
 use super::{StationRunner, lock};
 
 /// How long something may be on its way to a standby that counts as up to date.
 const IN_TRANSIT: Duration = Duration::from_secs(5);
-/// How soon a reader looks again at files that are being replaced.
-const WRITING: Duration = Duration::from_millis(20);
 
 impl StationRunner {
     pub(super) fn pool_place(&self) -> Option<&Place> {
@@ -105,35 +102,33 @@ impl StationRunner {
         }
     }
 
-    /// What a plant should follow. It waits while the files are being replaced, unless that has failed or hangs.
+    /// What a plant should follow.
     pub(crate) async fn outputs(self: &Arc<Self>, is_vouched: bool) -> Outputs {
-        loop {
-            if let Some(outputs) = self.blocking(move |it| it.try_outputs(is_vouched)).await {
-                return outputs;
+        // A disk that hangs may not be readable either, so a withdrawal is told from memory.
+        let has_lost_running = self.ask(State::has_lost_running).await;
+        let named = self.status.borrow().incarnation;
+        if named.is_some() && has_lost_running && self.instructed.borrow().is_some() {
+            return Outputs {
+                incarnation: named,
+                is_vouched,
+                ..Outputs::default()
+            };
+        }
+        let turn = Arc::new(self.reading_outputs.clone().lock_owned().await);
+        self.between_writings(move |station, _| {
+            let (_turn, folder) = (&turn, &station.outputs);
+            let has_lost_running = station.step(State::has_lost_running);
+            let is_written = station.instructed.borrow().is_none();
+            let now = || std::fs::read_to_string(folder.join(outputs::NOW)).ok();
+            let running = outputs::read_running(folder).filter(|_| !has_lost_running);
+            Outputs {
+                incarnation: outputs::read_writer(folder),
+                now: is_written.then(now).flatten().unwrap_or_default(),
+                running: running.unwrap_or_default(),
+                is_vouched,
             }
-            _ = timeout(WRITING, self.written.subscribe().changed()).await;
-        }
-    }
-
-    /// It blocks.
-    fn try_outputs(&self, is_vouched: bool) -> Option<Outputs> {
-        let has_lost_running = self.step(State::has_lost_running);
-        let (turn, folder) = (self.is_stopped.try_lock(), &self.outputs);
-        let is_written = self.instructed.borrow().is_none();
-        let is_writing = matches!(turn, Err(TryLockError::WouldBlock));
-        if is_writing && is_written && !has_lost_running {
-            return None;
-        }
-        // A disk that hangs may not be readable either.
-        let named = self.status.borrow().incarnation.filter(|_| is_writing);
-        let now = || std::fs::read_to_string(folder.join(outputs::NOW)).ok();
-        let running = (!has_lost_running).then(|| outputs::read_running(folder));
-        Some(Outputs {
-            incarnation: named.or_else(|| outputs::read_writer(folder)),
-            now: is_written.then(now).flatten().unwrap_or_default(),
-            running: running.flatten().unwrap_or_default(),
-            is_vouched,
         })
+        .await
     }
 
     pub(crate) fn watch_outputs(&self) -> watch::Receiver<()> {

@@ -212,6 +212,11 @@ impl State {
         }
     }
 
+    /// Whether rows are being replaced, and that doesn't yet count as hung.
+    pub fn is_replacing_rows(&self) -> bool {
+        self.output_writer.is_changing()
+    }
+
     /// Whether `running.csv` may be there, with rows that it should not have.
     pub fn has_lost_running(&self) -> bool {
         self.output_writer.running.is_none() && self.output_writer.failures[0].is_some()

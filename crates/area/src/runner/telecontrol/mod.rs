@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep_until};
 
 use last_move_file::LastMoveFile;
 
-use super::{StationRunner, lock};
+use super::StationRunner;
 
 /// How long a look waits for news. Each answer shows that the area still keeps its outputs true.
 const HOLD: Duration = Duration::from_millis(500);
@@ -121,12 +121,12 @@ impl RequestServer {
         let mut stepped = self.station.stepped.subscribe();
         let mut status = self.station.status.subscribe();
         loop {
-            let turn = self.turns[0].clone().lock_owned().await;
-            let look = move |station: &StationRunner| {
-                let _turn = turn;
-                station.outlook(came, seen)
+            let turn = Arc::new(self.turns[0].clone().lock_owned().await);
+            let look = move |station: &StationRunner, is_stopped| {
+                let _turn = &turn;
+                station.outlook(came, seen, is_stopped)
             };
-            let outlook = self.station.blocking(look).await;
+            let outlook = self.station.between_writings(look).await;
             if outlook.picture.is_some() || Instant::now() >= due {
                 return outlook;
             }
@@ -140,9 +140,8 @@ impl RequestServer {
 }
 
 impl StationRunner {
-    /// It blocks while files are being replaced, so outputs that can't be withdrawn aren't vouched for.
-    fn outlook(&self, came: Duration, seen: Option<Digest>) -> Outlook {
-        let is_stopped = *lock(&self.is_stopped);
+    /// It blocks.
+    fn outlook(&self, came: Duration, seen: Option<Digest>, is_stopped: bool) -> Outlook {
         let ((asked_at, mut picture), mandate) =
             self.step(|state| (state.picture(came), state.mandate(came)));
         if is_stopped {
