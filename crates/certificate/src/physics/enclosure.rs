@@ -40,6 +40,8 @@ pub struct Enclosure {
     tops: Vec<Discs>,
     /// How far the regulators' dead bands move that flow.
     play: f32,
+    /// How far forecast error does.
+    miss: [[f32; 2]; 2],
 }
 
 impl Enclosure {
@@ -80,6 +82,10 @@ impl Enclosure {
             // A narrower tube may leave out a steep ramp.
             *may_be_wide &= period.has_ramps() || !widths.is_filled_by(&strays);
             if widths.hold(&strays) {
+                self.miss = match model.day.forecast_error != Default::default() {
+                    true => self.follower.miss(model, &self.tube),
+                    false => self.follower.drift,
+                };
                 return Ok(Some(widths.clone()));
             }
         }
@@ -234,6 +240,7 @@ impl Enclosure {
             noise: disc(self.follower.noise.top),
             doubt: disc(self.follower.doubt.top),
             drift: self.follower.drift,
+            miss: self.miss,
             play: self.play,
         }
     }

@@ -21,6 +21,8 @@ pub struct Exchanges {
     pub doubt: (Complex, f64),
     /// How far forecast error moves a solution's own: each part, down and up.
     pub drift: [[f32; 2]; 2],
+    /// Another bound on the same, which no limit rests on.
+    pub miss: [[f32; 2]; 2],
     /// How far the regulators' dead bands alone move it.
     pub play: f32,
 }
@@ -209,12 +211,16 @@ impl Proof {
         });
         let (vertices, edges) = (Vec::from_iter(vertices), Vec::from_iter(edges));
         // The exchange is the conjugate of the flow's negative.
-        let drifts = [[found.drift[0][1], found.drift[0][0]], found.drift[1]]
-            .map(|ways| ways.map(|way| base * f64::from(way.max(0.0))));
+        let in_mva = |[[down, up], q]: [[f32; 2]; 2]| {
+            [[up, down], q].map(|ways| ways.map(|way| base * f64::from(way.max(0.0))))
+        };
+        let least =
+            [0, 1].map(|part| [0, 1].map(|way| found.drift[part][way].min(found.miss[part][way])));
+        let drifts = in_mva(found.drift);
         Self {
             places: skeleton.places.clone(),
             pairs: skeleton.pairs.clone(),
-            misses: misses(drifts, term(found.doubt), &vertices, &edges),
+            misses: misses(in_mva(least), term(found.doubt), &vertices, &edges),
             vertices,
             swings: swings.collect(),
             edges,

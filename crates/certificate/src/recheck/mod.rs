@@ -4,6 +4,7 @@
 //! The `quick` one is for callers who trust the fast prover. The outer bound and
 //! `error_mva` don't bear on safety, and aren't judged here.
 
+mod misses;
 mod plain;
 mod quick;
 mod record;
@@ -15,6 +16,7 @@ use summary::{Encoded, Summary};
 use verifier::Budget;
 
 use crate::{Certified, Evidence, Rejected};
+use quick::Doubted;
 pub use record::{Hints, Record};
 
 /// Who is to prove a stored summary again.
@@ -70,9 +72,13 @@ fn confirm(
     let count = AtomicUsize::new(0);
     let advance = || progress(count.fetch_add(1, Relaxed) + 1);
     let doubted = (method == Method::Quickest).then(|| quick::doubted(&record, &advance));
-    let doubted = (doubted.flatten()).unwrap_or_else(|| Vec::from_iter(0..day.periods));
-    count.store(day.periods - doubted.len(), Relaxed);
-    plain::confirm(&record, &doubted, most_chosen, budget, &advance)?;
+    let doubted = (doubted.flatten()).unwrap_or_else(|| Doubted {
+        sets: Vec::from_iter(0..day.periods),
+        misses: Vec::from_iter(0..day.periods),
+    });
+    count.store(day.periods - doubted.sets.len(), Relaxed);
+    plain::confirm(&record, &doubted.sets, most_chosen, budget, &advance)?;
+    plain::try_misses(&record, &doubted.misses)?;
     // Last, so that a claim which is false is refused for that.
     let encoded = Encoded::new(&summary);
     if evidence.summary != encoded.digest() {

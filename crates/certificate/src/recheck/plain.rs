@@ -8,6 +8,7 @@ use num_complex::Complex32;
 use rayon::prelude::*;
 use verifier::{Budget, Cause, Cells, Claim, Comparison, Refused, Verifier};
 
+use super::misses;
 use super::record::{CHANGED, DAMAGED, Record, Sheet, TOO_TOLERANT};
 use crate::comparison::Plan;
 use crate::physics::{CENTRE, Unproven};
@@ -63,12 +64,22 @@ pub fn confirm(
     if !loose.is_empty()
         && let Some(doubted) = super::quick::doubted(record, &|| ())
     {
-        loose.retain(|it| doubted.contains(it));
+        loose.retain(|it| doubted.sets.contains(it));
     }
     match loose.first() {
         Some(&period) => Err(Rejected::period(period, TOO_TOLERANT)),
         None => Ok(()),
     }
+}
+
+/// Refuses the first of these periods whose `miss` a power flow passes.
+pub fn try_misses(record: &Record, periods: &[usize]) -> Result<(), Rejected> {
+    each(periods, |period| {
+        let sheet = record.sheet(period)?;
+        (misses::hold(record, period, &sheet, &cells(record, period, &sheet)))
+            .then_some(())
+            .ok_or(Rejected::period(period, misses::TOO_SMALL))
+    })
 }
 
 /// Gives the earliest refusal, however the threads run.

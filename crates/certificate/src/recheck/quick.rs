@@ -12,8 +12,14 @@ use crate::{Checker, ProvenTriangulation};
 /// Each thread needs a prover's working space. With more, reading the files takes most of the time.
 const MOST_THREADS: usize = 8;
 
-/// The periods that it can't prove. `None` if it can't prove the links either.
-pub fn doubted(record: &Record, advance: &(dyn Fn() + Sync)) -> Option<Vec<usize>> {
+/// The periods of which it can't prove the set, and the `miss`.
+pub struct Doubted {
+    pub sets: Vec<usize>,
+    pub misses: Vec<usize>,
+}
+
+/// `None` if it can't prove the links either.
+pub fn doubted(record: &Record, advance: &(dyn Fn() + Sync)) -> Option<Doubted> {
     let (day, evidence) = (record.day(), record.evidence);
     let accounts = Accounts::read(&record.summary)?;
     let mut checker = Checker::new(day, Unbounded).ok()?;
@@ -28,11 +34,10 @@ pub fn doubted(record: &Record, advance: &(dyn Fn() + Sync)) -> Option<Vec<usize
         let prove = |&period: &usize| {
             let sheet = record.sheet(period).ok()?;
             let leeway = record.frames[period].leeway(day, &sheet.figures);
-            let is_proved = quick
-                .prove(&mut prover, period, &sheet)
-                .inspect(|()| advance());
+            let proven = (quick.prove(&mut prover, period, &sheet)).inspect(|_| advance());
+            let miss = record.summary.periods[period].miss;
             Some((
-                is_proved.is_some(),
+                proven.map(|it| miss.is_none_or(|miss| it.keeps_within(day, miss))),
                 sheet.draft.gains(&leeway, &sheet.triangulation),
             ))
         };
@@ -44,9 +49,12 @@ pub fn doubted(record: &Record, advance: &(dyn Fn() + Sync)) -> Option<Vec<usize
     let found = found?.concat();
     let gains = Vec::from_iter(found.iter().map(|it| &it.1[..]));
     (accounts.verify(day, &Vec::from_iter(&record.frames), &gains)).ok()?;
-    Some(Vec::from_iter(
-        periods.into_iter().filter(|&it| !found[it].0),
-    ))
+    let those =
+        |is: fn(Option<bool>) -> bool| (0..day.periods).filter(|&it| is(found[it].0)).collect();
+    Some(Doubted {
+        sets: those(|it| it.is_none()),
+        misses: those(|it| it != Some(true)),
+    })
 }
 
 struct Quick<'a> {
@@ -57,7 +65,12 @@ struct Quick<'a> {
 
 impl Quick<'_> {
     /// Proves a period's set, with its witnesses pulled as they are on record.
-    fn prove(&self, prover: &mut Prover, period: usize, sheet: &Sheet) -> Option<()> {
+    fn prove(
+        &self,
+        prover: &mut Prover,
+        period: usize,
+        sheet: &Sheet,
+    ) -> Option<ProvenTriangulation> {
         let stored = &sheet.triangulation;
         let (claimed, layout) = (&self.record.summary.periods[period], self.accounts.layout());
         let facets = self.record.facets(period, sheet);
@@ -80,7 +93,9 @@ impl Quick<'_> {
             })?;
         (claimed.tolerance_mva == proven.tolerance_mva()).then_some(())?;
         proven.triangulation().supports_stored(&facets).ok()?;
-        self.checker.keeps_exchange(&proven, &facets).then_some(())
+        self.checker
+            .keeps_exchange(&proven, &facets)
+            .then_some(proven)
     }
 }
 

@@ -23,6 +23,7 @@ mod lattice;
 mod lenses;
 mod machines;
 mod mending;
+mod misses;
 mod outer;
 mod pace;
 mod play;

@@ -5,9 +5,9 @@
 //! error. A sweep carries each as a signed centre and a radius.
 
 mod below;
+mod between;
 mod feedback;
 mod mesh;
-mod play;
 mod responses;
 mod ring;
 mod sources;
@@ -333,13 +333,13 @@ impl Follower {
 /// From the sweep between two states, here one with forecast error and one without. Their squared
 /// voltages differ by what that error does at first, over what the contraction leaves.
 fn drift(found: &Deviations, contraction: f32, round_up: f32) -> [[f32; 2]; 2] {
-    let Deviations {
-        reach,
-        top,
-        top_widths,
-        ..
-    } = found;
-    let apart = reach[0].0[DOUBT].max(reach[1].0[DOUBT]) / (1.0 - contraction);
+    let apart = found.reach[0].0[DOUBT].max(found.reach[1].0[DOUBT]) / (1.0 - contraction);
+    ways(found, apart, round_up)
+}
+
+/// What such a sweep found at the interface, with so many times the unit that it had.
+fn ways(found: &Deviations, apart: f32, round_up: f32) -> [[f32; 2]; 2] {
+    let (top, top_widths) = (&found.top, &found.top_widths);
     [0, 1].map(|part| {
         let [(own, spread), (unit, unit_spread)] = [DOUBT, NOISE].map(|lane| {
             let (centre, radius) = top.lane(lane);

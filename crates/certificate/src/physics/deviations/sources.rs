@@ -192,6 +192,12 @@ impl Sources<'_> {
         }
         if self.group.is_none() {
             sum.add(simd, &steady_flow(simd, gain.noise[0], gain.doubts));
+            // Only a summary's miss counts on this, so that the verifier confirms all that limits rest on.
+            if self.kind == 1 && self.reads_doubts {
+                for (width, less) in sum.half_widths.iter_mut().zip(gain.slimmer) {
+                    width.0[DOUBT] -= less;
+                }
+            }
             for (way, step) in steps.iter_mut().enumerate() {
                 let doubted = doubted(simd, gain.doubt_steps.map(|it| it[way]));
                 step.accumulate(only(NOISE).load(simd) * gain.noise[1] + doubted);

@@ -11,6 +11,9 @@ use crate::physics::lanes::{self, UNIT, greater, refill};
 use crate::physics::model::{Lateral, Line, places};
 use crate::physics::terms::per_loss;
 
+/// Leaves far more of a loss than rounding takes.
+const SLIM_SHARE: f32 = 0.99;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LateralGain {
     /// The most that its branches multiply a change of loss by, on the way up.
@@ -25,6 +28,8 @@ pub struct LateralGain {
     /// in it then falls, and rises.
     pub doubts: Doubts,
     pub doubt_steps: [[f32; 2]; 2],
+    /// How much less than its radius that flow's parts move under the whole error, since a change of loss lies along z.
+    pub slimmer: [f32; 2],
     /// The most that the flow that it passes on strays from a blend's.
     pub stray: f32,
 }
@@ -145,12 +150,19 @@ pub fn fit<S: Simd>(
         below.feedback += 2.0 * ratio * line.size;
         for kind in 0..2 {
             let (doubt, steps) = (&mut below.doubts[kind], &mut below.doubt_steps[kind]);
-            let lost = 2.0 * ratio * line.size * doubt.most();
+            let doubt_most = doubt.most();
+            let lost = 2.0 * ratio * line.size * doubt_most;
             let rise = line.size * (2.0 * doubt.radius + lost);
             own.falls[kind] = rise + 2.0 * line.resistance * doubt.shortfall;
             let lifted = rise + 2.0 * line.resistance * doubt.surplus;
             *steps = [steps[0] + own.falls[kind], steps[1] + lifted];
             doubt.radius += lost;
+            if kind == WHOLE {
+                let per_size = 2.0 * ratio * doubt_most;
+                for (sum, part) in gain.slimmer.iter_mut().zip([line.z().re, line.z().im]) {
+                    *sum += per_size * (SLIM_SHARE * line.size - part.abs()).max(0.0);
+                }
+            }
         }
         if let Some([onto, joins]) = line.outlet {
             below.join(&slots[usize::from(joins)]);
