@@ -154,7 +154,7 @@ function cells({ plan_mw, setpoint_mw, room_mw, reach_mw, price_per_mwh, order_m
   ];
 }
 
-const ROOM = "Powers are imports. Room is how far an area could go from its setpoint with no more stored energy than is scheduled, whatever its orders and the grid's limits. In brackets, its stores are at full power, whether or not they hold the energy.";
+const ROOM = "Powers are imports. Room is how far an area could go from its setpoint in all periods at once, whatever its orders and the grid's limits. In brackets, its stores are at full power, whether or not they hold the energy.";
 
 function areas({ areas: all, cycle, period, has_grid }, query, when, change) {
   const option = ([value, name]) => el("option", { value, selected: value === query.get("by") ? "" : null }, name);

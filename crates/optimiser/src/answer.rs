@@ -6,6 +6,7 @@ use grid::{Complex, PERIOD_HOURS};
 use summary::Costs;
 
 use crate::day::{Candidate, Day};
+use crate::flood::flooded;
 use crate::incumbent::SAVINGS_LEFT;
 use crate::margin::{Lack, Margins, Shortages, shortages, true_cost, worst_by_branch};
 use crate::network::Model;
@@ -151,7 +152,7 @@ impl Answer {
             true => worth_of_higher_limits(day, &best, &found.bound.transfer_prices, haste),
             false => 0.0,
         };
-        let losses = Losses::of(day, &best);
+        let (losses, flooded) = (Losses::of(day, &best), flooded(day, &best));
         let guards = best.for_guards();
         let insecurity = security.unsecured().next().map_or(0.0, |_| guards);
         // An aid that is tighter than its limit may be broken while the limit is kept. That costs nothing.
@@ -209,6 +210,7 @@ impl Answer {
             violations,
             security,
             losses,
+            flooded,
             shortages: worst_by_branch(shortages.clone()),
             every_shortage: shortages,
             lack: Lack {

@@ -14,7 +14,7 @@ const PERIODS_A_LOOK: usize = 4;
 const HALVINGS: usize = 6;
 
 pub struct Edited {
-    /// Their breaches are the overloads, and the voltages that are out of range.
+    /// Their breaches are the overloads, and the angles and voltages that are out of range.
     pub periods: Vec<GridState>,
     /// How many of them there was time for. The rest are as they were solved.
     pub studied: usize,
@@ -123,6 +123,19 @@ fn with_breaches(problem: Problem, outlook: &Outlook, mut state: GridState) -> G
     {
         let excess = state.loading_mva(row) - mva;
         state.note(Kind::Overload, excess, || Element::Branch(row as u32 + 1));
+    }
+    let mut voltages = vec![Complex::ZERO; grid.buses.len()];
+    for (bus, voltage) in grid.numbers.iter().zip(&state.voltages) {
+        bus.inspect(|it| voltages[*it] = *voltage);
+    }
+    for branch in (grid.branches.iter()).filter(|it| !outlook.branches_out.contains(&it.row)) {
+        let ([first, second], shift) = (branch.buses.map(|it| voltages[it]), branch.log_tap.im);
+        // Voltages tell an angle only to within whole turns.
+        let angle = shift + (first * second.conj() * Complex::cis(-shift)).arg();
+        let excess = f64::from(first != Complex::ZERO) * branch.angle_excess_mw(angle);
+        state.note(Kind::Angle, excess, || {
+            Element::Branch(branch.row as u32 + 1)
+        });
     }
     let supplies = areas.iter().filter_map(|it| Some((it.bus, it.supply_pu?)));
     let ranges = grid.voltage_ranges(outlook, supplies);

@@ -12,6 +12,7 @@ use crate::attempts::Attempts;
 use crate::crew::Crew;
 use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
+use crate::flood::is_only_flooded;
 use crate::incumbent::Incumbent;
 use crate::margin::Margins;
 use crate::network::{CLEAR_SHARE, GridIterate, Saved, reference_prices, weighed};
@@ -182,7 +183,10 @@ pub fn optimise_as_taught(
                 )
             });
             let mut answer = Answer::new(&day, first, on_plan.as_ref());
-            if effort == Effort::Full && !answer.schedule().is_lawful() {
+            // No solve without margins will follow a trial that is only flooded.
+            let is_last = effort == Effort::Full
+                || day.has_margins() && is_only_flooded(&day, answer.schedule());
+            if is_last && !answer.schedule().is_lawful() {
                 lessen_violation(
                     &day,
                     areas,
@@ -210,6 +214,7 @@ pub fn optimise_as_taught(
             // A large grid isn't solved again for security, unless the last cycle secured more.
             let is_new = |it: &summary::Verdict| !last.unsecured.contains(&it.contingency);
             let may_secure_more = !grid.is_large() || best.security.unsecured().any(is_new);
+            let may_secure_more = may_secure_more && !best.is_only_flooded();
             has_conceded &= may_secure_more;
             for _ in 0..MOST_CONCESSIONS {
                 if !has_conceded || haste() > Haste::None {
@@ -323,7 +328,9 @@ fn lessen_violation(
     };
     let has_followed = starts.follow_leads(leads, haste);
     // On a large grid each further start takes as long as the day itself.
-    let is_put_off = ordinary.grid.is_large() && !leads.is_at_leisure();
+    // They could only find ways to lose more of a flood, so nobody waits for those.
+    let is_needless = ordinary.grid.is_large() && is_only_flooded(day, answer.schedule());
+    let is_put_off = is_needless || ordinary.grid.is_large() && !leads.is_at_leisure();
     let further: Hurry = &|| haste().max(if is_put_off { Haste::Some } else { Haste::None });
     starts.try_others(further);
     let (on_plan, unit) = (
@@ -356,7 +363,7 @@ fn lessen_violation(
             break;
         }
     }
-    answer.is_search_put_off = further() > Haste::None;
+    answer.is_search_put_off = further() > Haste::None && !is_needless;
     if has_followed {
         starts.leave_in(leads);
     }

@@ -21,6 +21,7 @@ mod dense;
 mod direction;
 mod distant;
 mod edited;
+mod flood;
 mod head_start;
 mod incumbent;
 mod inherited;

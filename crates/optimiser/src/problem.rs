@@ -1,5 +1,6 @@
 //! What the optimiser is given, and what it gives back.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -168,6 +169,8 @@ pub struct Outcome {
     pub violations: Violations,
     pub security: Security,
     pub(crate) losses: Losses,
+    /// The periods that are [flooded](crate::flood).
+    pub(crate) flooded: BTreeSet<usize>,
     /// Each branch that lacks room for the areas' misses, from the worst.
     pub shortages: Vec<Shortage>,
     /// Those of every period and contingency.

@@ -55,16 +55,7 @@ impl<'a> Roster<'a> {
         kind: impl Fn(&Flexible) -> bool,
     ) -> Self {
         let sites = day.model.sites.len();
-        let ordinary = day.model.grid.ordinary_mwh(day.outlooks) / day.model.money;
-        let dearest = if ordinary > 0.0 {
-            ordinary
-        } else {
-            day.model.dearest_mwh
-        };
-        let mut worths = day.crew.map(0..sites, |site| {
-            let prices = prices.iter().map(|it| it[site].re);
-            worth(prices.collect(), dearest)
-        });
+        let mut worths = worths(day, prices);
         let mut areas = day.flexible.clone();
         for area in &mut areas {
             let settled = day.outlooks[0].margins.worths.get(area.index);
@@ -101,6 +92,20 @@ impl<'a> Roster<'a> {
         sums.pop();
         sums
     }
+}
+
+/// By site, what a MWh left in store is worth at these prices of some periods.
+pub fn worths(day: &Day, prices: &[Vec<Complex>]) -> Vec<f64> {
+    let ordinary = day.model.grid.ordinary_mwh(day.outlooks) / day.model.money;
+    let dearest = if ordinary > 0.0 {
+        ordinary
+    } else {
+        day.model.dearest_mwh
+    };
+    day.crew.map(0..day.model.sites.len(), |site| {
+        let prices = prices.iter().map(|it| it[site].re);
+        worth(prices.collect(), dearest)
+    })
 }
 
 /// What a MWh that is left in store is worth, given a site's prices on plan: halfway between a

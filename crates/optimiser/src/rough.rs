@@ -12,6 +12,7 @@ use crate::network::{Bold, Dispatch};
 use crate::ramp::Corridors;
 use crate::search::Found;
 use crate::secure::without_guards;
+use crate::unordered::rough_worths;
 use crate::{Area, Ending, Hurry, Leads, Outcome, Outlook, Problem, Rules, Transmission};
 
 /// One period in so many is solved with no ramps, for the path that the corridors follow.
@@ -35,9 +36,12 @@ pub fn schedule_roughly(
                 outlook.margins = margins.given_up();
             }
             let solve = |outlooks: &[Conditions]| {
-                let day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
-                Answer::new(&day, on_plan(&day, haste), None)
-                    .into_outcome(&day, areas, false, haste)
+                let mut day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
+                let found = Found {
+                    worths: rough_worths(&mut day, haste),
+                    ..on_plan(&day, haste)
+                };
+                Answer::new(&day, found, None).into_outcome(&day, areas, false, haste)
             };
             let either_way = solve(&outlooks);
             match hold_to_one_way(grid, &mut outlooks, &either_way.periods) {
@@ -56,6 +60,7 @@ pub fn schedule_roughly(
     voltages
         .name_shortages(outcome)
         .counted_from_plans(grid, outlooks)
+        .counted_from_no_orders(areas)
 }
 
 fn on_plan(day: &Day, haste: Hurry) -> Found {

@@ -75,6 +75,11 @@ pub fn prices_on_plan(day: &Day, haste: Hurry) -> Vec<Vec<Complex>> {
     if day.is_guarded() && !day.is_taught() {
         scout_plans(day, 0.0, haste);
     }
+    sampled_prices(day, haste)
+}
+
+/// The same within its guards as they are.
+pub fn sampled_prices(day: &Day, haste: Hurry) -> Vec<Vec<Complex>> {
     let stride = day.outlooks.len().div_ceil(PRICED.0);
     let some = day.planned_periods().step_by(stride);
     day.crew.map(some, |(outlook, exchanges)| {

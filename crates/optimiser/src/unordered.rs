@@ -3,12 +3,13 @@
 //! A solve sees only the sets within their orders. But stored energy takes its worth, and the level
 //! that it is counted from, from the plans as they would be with no orders.
 
-use grid::Complex;
+use grid::{Complex, PERIOD_HOURS};
 
 use crate::crew::Crew;
 use crate::day::Day;
 use crate::least::conditions;
 use crate::margin::Margins;
+use crate::roster::worths;
 use crate::secure::set_watches;
 use crate::{Area, Haste, Hurry, Offer, Outcome, Problem, straight};
 
@@ -21,7 +22,7 @@ fn drained_mwh(area: &Area) -> Option<f64> {
 }
 
 /// The prices, by period and site, that set the worth of stored energy. `None` if the day's own plans
-/// give them, an earlier solve has settled that worth, or there is no time.
+/// give them, or an earlier solve has settled that worth. In haste only a few periods are solved.
 pub fn prices(
     crew: &Crew,
     (problem, margins): (Problem, &[Margins]),
@@ -31,7 +32,7 @@ pub fn prices(
         grid, rules, areas, ..
     } = problem;
     let is_settled = margins.first().is_some_and(|it| !it.worths.is_empty());
-    if is_settled || areas.iter().all(|it| drained_mwh(it).is_none()) || haste() > Haste::None {
+    if is_settled || areas.iter().all(|it| drained_mwh(it).is_none()) {
         return None;
     }
     // These plans have watches of their own, since they would fit the day's guards to themselves.
@@ -40,11 +41,25 @@ pub fn prices(
     let mut day = Day::new(crew, grid, rules, &outlooks, areas, 1.0);
     day.ignores_orders = true;
     day.set_restless(false);
+    if haste() > Haste::None {
+        return Some(straight::sampled_prices(&day, haste));
+    }
     if straight::suits(&day) {
         return Some(straight::prices_on_plan(&day, haste));
     }
     let plans = day.on_plan(haste).0;
     plans.is_balanced.then(|| plans.prices())
+}
+
+/// By place among all areas, the worth of their stored energy for an hour a period. It is empty if none has orders.
+pub fn rough_worths(day: &mut Day, haste: Hurry) -> Vec<(usize, f64)> {
+    if day.flexible.iter().all(|it| it.set.unordered().is_none()) {
+        return Vec::new();
+    }
+    day.ignores_orders = true;
+    let worths = worths(day, &straight::sampled_prices(day, haste));
+    day.ignores_orders = false;
+    Vec::from_iter((day.flexible.iter()).map(|it| (it.index, worths[it.site] / PERIOD_HOURS)))
 }
 
 impl Outcome {

@@ -30,6 +30,9 @@ struct Args {
     /// Hurries after this many seconds, as a scheduler does after 30 by default
     #[arg(long)]
     hurry_s: Option<f64>,
+    /// Adds the areas' load errors up as if they were independent, as 0.6.0 did
+    #[arg(long)]
+    independent_loads: bool,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -41,6 +44,7 @@ fn main() -> anyhow::Result<()> {
     let periods = Summary::decode(&first.payload)?.periods;
     let mut outlooks = inputs.outlooks(periods[0].start, periods.len())?;
     let mut rules = inputs.rules(periods[0].start, &Earlier::default());
+    rules.are_loads_independent = args.independent_loads;
 
     let started = Instant::now();
     let sets = replayed::prepare(&Vec::from_iter(&fleet))?;

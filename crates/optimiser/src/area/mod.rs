@@ -12,6 +12,7 @@ mod response;
 mod room;
 mod scaling;
 mod shape;
+mod spare;
 mod start;
 mod step;
 mod system;

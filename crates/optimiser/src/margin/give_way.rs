@@ -56,7 +56,7 @@ pub fn where_harmless(
         .security
         .unsecured()
         .all(|it| known.contains(&it.contingency));
-    if is_balanced && last.violations.is_none() && is_as_secure {
+    if is_balanced && (last.violations.is_none() && is_as_secure || last.is_only_flooded()) {
         return last;
     }
     let bare = match is_balanced {
@@ -177,6 +177,7 @@ pub(super) fn harmed_periods(own: &Outcome, bare: &Outcome) -> BTreeSet<usize> {
     worse(violations)
         .chain(worse(overloads))
         .chain(verdicts.map(|it| it.period as usize))
+        .filter(|it| !(own.flooded.contains(it) && bare.flooded.contains(it)))
         .collect()
 }
 

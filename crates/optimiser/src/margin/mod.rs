@@ -10,6 +10,7 @@ mod plans;
 mod room;
 mod shortage;
 mod sums;
+mod sway;
 mod voltage;
 
 pub use foresight::foreseen;
@@ -18,6 +19,7 @@ pub use plans::{price_plans, true_cost};
 pub use room::{Lack, is_harmed_by_room, with_room};
 pub use shortage::{Needs, Shortages, shortages, worst_by_branch};
 pub use sums::{margins, stated};
+pub use sway::Sway;
 pub use voltage::{Voltages, worst_by_bus};
 
 use std::collections::BTreeMap;
@@ -35,11 +37,12 @@ const MOST_SHARE: f64 = 0.9;
 /// A solve keeps this multiple of a need that changes a little with the schedule.
 const SLACK: f64 = 1.1;
 
-/// The disc of what misses may add to a power, in MVA. It is off centre where they mostly go one way,
+/// What misses may add to a power, in MVA: a box, widened by a disc. It is off centre where they mostly go one way,
 /// so a branch that the sun fills keeps no room for less sun.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Margin {
     pub shift: Complex,
+    pub sway: Sway,
     pub spread: f64,
 }
 
@@ -51,7 +54,7 @@ impl Margin {
 
     /// The largest loading that this power may come to.
     pub fn worst(self, power: Complex) -> f64 {
-        (power + self.shift).norm_sqr().sqrt() + self.spread
+        self.sway.loading(power + self.shift) + self.spread
     }
 
     /// The same at the worse end of its branch.
@@ -71,15 +74,20 @@ impl Margin {
     pub fn through(self, shares: &Pair) -> Self {
         Self {
             shift: apply(shares, self.shift),
+            sway: Sway(apply(
+                &shares.map(|it| Complex::new(it.re.abs(), it.im.abs())),
+                self.sway.0,
+            )),
             spread: stretch(*shares) * self.spread,
         }
     }
 
-    /// The disc that holds it as it moves so many MW down, and up.
+    /// One that holds it as it moves so many MW down, and up.
     fn swept(self, [down, up]: [f64; 2]) -> Self {
         Self {
             shift: self.shift + 0.5 * (up - down),
             spread: self.spread + 0.5 * (up + down),
+            ..self
         }
     }
 
@@ -91,9 +99,10 @@ impl Margin {
 
     /// As much of it as a solve keeps within this rating.
     pub fn capped(self, rating: f64) -> Self {
-        let share = (MOST_SHARE * rating / self.spread).min(1.0);
+        let share = (MOST_SHARE * rating / self.worst(-self.shift)).min(1.0);
         Self {
             shift: self.shift * share,
+            sway: Sway(self.sway.0 * share),
             spread: self.spread * share,
         }
     }
@@ -103,6 +112,7 @@ impl std::iter::Sum for Margin {
     fn sum<I: Iterator<Item = Self>>(each: I) -> Self {
         each.fold(Self::default(), |sum, it| Self {
             shift: sum.shift + it.shift,
+            sway: Sway(sum.sway.0 + it.sway.0),
             spread: sum.spread + it.spread,
         })
     }

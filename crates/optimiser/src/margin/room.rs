@@ -102,7 +102,8 @@ fn with_plans_of(mut own: Outcome, earlier: &Outcome) -> Outcome {
 fn with_less_on_branches(own: &Outcome, other: &Outcome) -> impl Iterator<Item = usize> + use<> {
     worse([own, other].map(|outcome| {
         let mut lacks = BTreeMap::new();
-        for it in &outcome.every_shortage {
+        let each = outcome.every_shortage.iter();
+        for it in each.filter(|it| !outcome.flooded.contains(&(it.period as usize))) {
             let worst: &mut f64 = lacks.entry((it.period, it.branch)).or_default();
             *worst = worst.max(it.loading_mva / it.rating_mva - 1.0);
         }

@@ -9,6 +9,7 @@ use super::sums::{ALLOWANCE, stated};
 use crate::audit::{Audit, Strain};
 use crate::conditions::Conditions;
 use crate::day::{Candidate, Day};
+use crate::flood::is_flooded;
 use crate::transmission::SECURE;
 use crate::{Area, GridState, Haste, Hurry};
 
@@ -47,7 +48,10 @@ pub fn shortages(day: &Day, areas: &[Area], schedule: &Candidate, haste: Hurry) 
     let strains = audit.branches(day.crew, &|| haste() < Haste::Overdue);
     let periods = || day.outlooks.iter().zip(&audit.states).zip(&strains);
     let news = day.crew.map(periods(), |((outlook, state), strains)| {
-        unforeseen(day, outlook, state, &strains.found)
+        match is_flooded(grid, outlook, state) {
+            true => Vec::new(),
+            false => unforeseen(day, outlook, state, &strains.found),
+        }
     });
     let periods = periods().zip(&news);
     let periods = periods.filter(|_| news.iter().any(|it| !it.is_empty()));

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::headroom::{Exposure, Misses, Parts};
-use super::{Margin, Margins, stretch};
+use super::{Margin, Margins, Sway, stretch};
 use crate::audit::{Site, Stated, of_loads};
 use crate::conditions::Conditions;
 use crate::crew::Crew;
@@ -281,10 +281,10 @@ impl Sums {
             self.squares.0[lane],
             are_loads_independent,
         );
-        let weather = self.half.lane(lane).norm_sqr().sqrt();
         Margin {
             shift: ALLOWANCE * self.middle.lane(lane),
-            spread: ALLOWANCE * (weather + self.tolerance.0[lane] + loads),
+            sway: Sway(ALLOWANCE * self.half.lane(lane)),
+            spread: ALLOWANCE * (self.tolerance.0[lane] + loads),
         }
     }
 }

@@ -8,6 +8,7 @@ use summary::{Miss, VoltageShortage};
 use super::sums::stated;
 use crate::audit::Audit;
 use crate::crew::Crew;
+use crate::flood::is_flooded;
 use crate::{Ending, GridState, Outcome, Problem};
 
 /// One period's room by bus, under its voltage and over it, in per unit. An empty list is none.
@@ -63,17 +64,18 @@ impl Voltages<'_> {
         audit.voltages(crew)
     }
 
-    /// Each bus's worst, from the worst, and what all periods lack together.
+    /// Each bus's worst, from the worst, and what the periods that another solve might mend lack together.
     pub fn shortages(
         &self,
         periods: &[GridState],
         needs: &[Vec<[f64; 2]>],
     ) -> (Vec<VoltageShortage>, f64) {
         let (grid, areas) = (self.0.grid, self.0.areas);
-        let mut all = Vec::new();
+        let (mut all, mut sum) = (Vec::new(), 0.0);
         for (period, needs) in needs.iter().enumerate() {
             let supplies = areas.iter().filter_map(|it| Some((it.bus, it.supply_pu?)));
             let ranges = grid.voltage_ranges(&self.0.outlooks[period], supplies);
+            let first = all.len();
             for (bus, voltage) in grid.numbers.iter().zip(&periods[period].voltages) {
                 let Some(bus) = *bus else { continue };
                 for (side, sign) in [-1.0, 1.0].into_iter().enumerate() {
@@ -90,8 +92,10 @@ impl Voltages<'_> {
                     }
                 }
             }
+            if !is_flooded(grid, &self.0.outlooks[period], &periods[period]) {
+                sum += all[first..].iter().map(lack).sum::<f64>();
+            }
         }
-        let sum = all.iter().map(lack).sum();
         (worst_by_bus(all), sum)
     }
 

@@ -31,8 +31,7 @@ impl GridIterate<'_> {
                     contingency: None,
                     loading_mva,
                     rating_mva,
-                    // The limit is on the square of the loading.
-                    price: limit.lane_dual(lane) * loading_mva / rating_mva,
+                    price: limit.lane_dual(lane) * flows.per_mva(lane),
                 };
                 note(found, limit.value.0[lane]);
             }

@@ -255,10 +255,10 @@ impl<'a> GridIterate<'a> {
 
     pub fn dispatch(&self) -> Dispatch {
         let is_balanced = self.is_balanced();
-        let leftover = if is_balanced {
-            self.cost_of_mismatch()
-        } else {
-            0.0
+        // A guard that can't be kept may be passed by less than its tolerance, at its whole penalty. That is no rounding.
+        let [leftover, past_guards] = match is_balanced {
+            true => self.cost_of_mismatch(),
+            false => [0.0; 2],
         };
         let state = self.state();
         Dispatch {
@@ -268,9 +268,9 @@ impl<'a> GridIterate<'a> {
                 self.penalty()
             },
             state,
-            cost: self.cost() + leftover,
+            cost: self.cost() + leftover + past_guards,
             generation_cost: self.generation_cost(),
-            insecurity: self.insecurity(),
+            insecurity: self.insecurity() + past_guards,
             for_margins: self.for_margins(),
             checked: None,
             surprise: 0.0,

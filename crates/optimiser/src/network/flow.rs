@@ -11,7 +11,7 @@ use super::turn::Turns;
 use crate::barrier::{Aim, Step, Tally};
 use crate::lanes::*;
 use crate::limit::Soft;
-use crate::margin::Margin;
+use crate::margin::{Margin, Sway};
 use crate::outage::{End, Pair};
 use crate::transmission::Branches;
 
@@ -29,9 +29,12 @@ pub struct Flows<'a> {
     pub power: [C64s; 2],
     pub limits: [Soft; 2],
     pub turns: Vec<Turns>,
-    /// What `|S + shift|² / (2 · rating)` may reach at the first end. At the other the shift is taken off.
+    /// What `|S + shift|² / (2 · rating)` may reach at the first end, with its [`Sway`]. At the other the shift is taken off.
     most: F64s,
     shift: C64s,
+    sway: C64s,
+    /// Each end's weights of P and Q in that square, over the rating.
+    weights: [C64s; 2],
     /// The part of `power` that the far bus takes part in.
     across: [C64s; 2],
     /// The reciprocal of each end's voltage.
@@ -58,6 +61,8 @@ impl<'a> Flows<'a> {
             live,
             most,
             shift: pairs_by_lane(|lane| margins[lane].shift),
+            sway: pairs_by_lane(|lane| margins[lane].sway.0),
+            weights: [C64s::ZERO; 2],
             power: [C64s::ZERO; 2],
             limits: [Soft::new(unloaded, 0.0, penalty, barrier); 2],
             across: [C64s::ZERO; 2],
@@ -81,10 +86,21 @@ impl<'a> Flows<'a> {
         self.power[end].load(simd) + self.shift.load(simd) * [1.0, -1.0][end]
     }
 
+    /// The square of one end's worst loading, and its weights.
+    #[inline(always)]
+    fn square<S: Simd>(&self, simd: S, end: usize) -> (F64<S>, C64<S>) {
+        Sway::squares(self.shifted(simd, end), self.sway.load(simd))
+    }
+
+    /// How much its limits ease for one more MVA of rating.
+    pub fn per_mva(&self, lane: usize) -> f64 {
+        (self.most.0[lane] / self.branches.half_rating.0[lane]).sqrt()
+    }
+
     /// How much nearer to its limit one end is, at this power, than it would be with no margin.
     #[inline(always)]
     fn margin<S: Simd>(&self, simd: S, end: usize) -> F64<S> {
-        let more = self.shifted(simd, end).norm_sqr() - self.power[end].load(simd).norm_sqr();
+        let more = self.square(simd, end).0 - self.power[end].load(simd).norm_sqr();
         let less = self.branches.half_rating.load(simd) - self.most.load(simd);
         (more * self.branches.per_rating.load(simd) * 0.5 + less).max(0.0)
     }
@@ -153,7 +169,9 @@ impl<'a> Flows<'a> {
             self.across[end].store(across);
             self.power[end].store(power);
             self.reciprocals[end].store(square.sqrt().recip());
-            let loading = self.shifted(simd, end).norm_sqr() * branches.per_rating.load(simd);
+            let (square, weights) = self.square(simd, end);
+            let loading = square * branches.per_rating.load(simd);
+            self.weights[end].store(weights * branches.per_rating.load(simd));
             self.limits[end]
                 .value
                 .store(loading.mul_sub(0.5, self.most.load(simd)));
@@ -319,11 +337,11 @@ impl<'a> Flows<'a> {
             value * near * far - damping,
             damping,
         ];
-        let bend = limit.dual(simd) * branches.per_rating.load(simd);
+        let bends = self.weights[end].load(simd) * limit.dual(simd);
         let weight = limit.compliance(simd).recip();
         let pairs = [(0, 0), (0, 1), (0, 2), (1, 1), (1, 2), (2, 2)];
         for (entry, (i, j)) in curvature.iter_mut().zip(pairs) {
-            *entry += bend * slopes[i].dot(slopes[j]) + weight * rises[i] * rises[j];
+            *entry += weighted(slopes[i], bends).dot(slopes[j]) + weight * rises[i] * rises[j];
         }
         curvature
     }
@@ -357,8 +375,13 @@ impl<'a> Flows<'a> {
 
     #[inline(always)]
     fn loading<S: Simd>(&self, simd: S, end: usize) -> C64<S> {
-        self.shifted(simd, end) * self.branches.per_rating.load(simd)
+        weighted(self.shifted(simd, end), self.weights[end].load(simd))
     }
+}
+
+#[inline(always)]
+fn weighted<S: Simd>(power: C64<S>, weights: C64<S>) -> C64<S> {
+    C64::new(power.re * weights.re, power.im * weights.im)
 }
 
 /// Adds curvature in the angle and the voltage, and slopes in them, to the lower triangles.

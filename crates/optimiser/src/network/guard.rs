@@ -41,6 +41,10 @@ fn compliance<S: Simd>(simd: S, limit: &Soft) -> F64<S> {
     limit.compliance(simd) + GIVE
 }
 
+fn weighted(power: Complex, weights: Complex) -> Complex {
+    Complex::new(power.re * weights.re, power.im * weights.im)
+}
+
 impl Transmission {
     pub(crate) fn hub(&self) -> usize {
         self.pattern.size()
@@ -115,8 +119,9 @@ impl Layout {
 #[derive(Clone)]
 struct Measured {
     gradient: Complex,
-    /// The curvature, which beyond the radius is only across the gradient.
+    /// The curvature, which beyond the radius is only across the gradient, and its weights in P and Q.
     bend: f64,
+    weights: Complex,
     is_beyond: bool,
     /// Where its nodes' slopes begin.
     first: usize,
@@ -243,9 +248,11 @@ impl Guards {
                 self.slopes.push(*shares);
                 sum += apply(shares, value);
             }
-            let (size, limit) = (sum.norm_sqr().sqrt(), &mut self.limits[at / LANES]);
+            let ((size, weights), limit) = (guard.sway.at(sum), &mut self.limits[at / LANES]);
             let bend = guard.radius.map_or(0.0, |it| it.max(size).recip());
-            let gradient = guard.radius.map_or(Complex::ONE, |_| sum * bend);
+            let gradient = guard
+                .radius
+                .map_or(Complex::ONE, |_| weighted(sum, weights) * bend);
             limit.value.0[at % LANES] = guard.excess(sum);
             let (price, mut node) = (gradient * limit.lane_dual(at % LANES), 0);
             for (source, shares) in &guard.fit.terms {
@@ -263,6 +270,7 @@ impl Guards {
             self.measured.push(Measured {
                 gradient,
                 bend,
+                weights,
                 is_beyond: guard.radius.is_some_and(|it| size > it),
                 first,
             });
@@ -305,7 +313,7 @@ impl Guards {
             let weight =
                 compliance(simd, limit)[lane].recip() - f64::from(measured.is_beyond) * bend;
             let curvature = |a: Complex, b: Complex| {
-                bend * along(a, b)
+                bend * along(weighted(a, measured.weights), b)
                     + weight * along(measured.gradient, a) * along(measured.gradient, b)
             };
             for row in 0..nodes.len() {

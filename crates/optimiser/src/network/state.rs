@@ -145,17 +145,21 @@ impl GridIterate<'_> {
         }) && self.guards.as_ref().is_none_or(Guards::are_paid_for)
     }
 
-    /// What removing a small mismatch would cost, so that no tolerance passes for a saving.
-    pub fn cost_of_mismatch(&self) -> f64 {
+    /// What removing a small mismatch would cost, so that no tolerance passes for a saving: in the grid's own equations, and in its guards.
+    pub fn cost_of_mismatch(&self) -> [f64; 2] {
         dispatch!(simd => {
-            let mut cost = zero(simd);
+            let unpaid = |limit: &Soft| limit.dual(simd) * limit.unpaid(simd).max(0.0);
+            let (mut own, mut of_guards) = (zero(simd), zero(simd));
             for balance in self.balances() {
-                cost += balance.signed_dual(simd) * balance.residual(simd);
+                own += balance.signed_dual(simd) * balance.residual(simd);
             }
-            for limit in self.limits() {
-                cost += limit.dual(simd) * limit.unpaid(simd).max(0.0);
+            for limit in self.own_limits() {
+                own += unpaid(limit);
             }
-            cost.reduce_sum()
+            for limit in self.guards.iter().flat_map(|it| &it.limits) {
+                of_guards += unpaid(limit);
+            }
+            [own.reduce_sum(), of_guards.reduce_sum()]
         })
     }
 

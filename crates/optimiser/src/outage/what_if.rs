@@ -4,7 +4,7 @@ use grid::Complex;
 
 use super::jacobian::Powers;
 use super::sharing::Sharing;
-use super::{Point, Topology, Trial, newton};
+use super::{Limited, Point, Topology, Trial, newton};
 use crate::{Bus, Contingency, GridState, Outlook, Transmission};
 
 /// A change too large for Newton's method is made in this many stages.
@@ -64,7 +64,7 @@ impl WhatIf<'_> {
     }
 
     /// The grid if the areas draw this much more, and the generators take that up as they would a miss.
-    /// It notes no breaches. `None` if no power flow was found.
+    /// They keep their limits on Q. It notes no breaches. `None` if no power flow was found.
     pub(crate) fn with_more(self, more: &[(Bus, Complex)]) -> Option<GridState> {
         let mut state = GridState {
             flows: vec![Default::default(); self.grid.case().branches.len()],
@@ -79,8 +79,7 @@ impl WhatIf<'_> {
                 .map(|it| (it.0.0, it.1))
                 .filter(|it| island.is_live[it.0]);
             let trial = point.with_more(&point.trial(0), more.clone());
-            let (changes, response) = in_stages(&point, &trial.drawn, 1)
-                .or_else(|| in_stages(&point, &trial.drawn, STAGES))?;
+            let (changes, response) = within_q_limits(&point, &trial)?;
             let voltages = point.voltages.iter().zip(&changes);
             let voltages = Vec::from_iter(voltages.map(|(it, change)| it * (1.0 + change)));
             let powers = Powers::at(self.grid, &point.equations, &voltages);
@@ -157,6 +156,26 @@ impl WhatIf<'_> {
         }
         None
     }
+}
+
+fn within_q_limits(point: &Point, trial: &Trial) -> Option<Solution> {
+    let mut found = None;
+    Limited::new(point).solve(
+        std::slice::from_ref(trial),
+        &|| true,
+        |sweep, last, ended| {
+            // A sweep is in single precision.
+            if !ended.is_empty() && sweep.is_solved[0] {
+                found = newton::solve(
+                    point,
+                    &last[0],
+                    |bus| sweep.change(0, bus),
+                    sweep.response(0),
+                );
+            }
+        },
+    );
+    found
 }
 
 fn in_stages(point: &Point, drawn: &[(usize, Complex)], stages: usize) -> Option<Solution> {

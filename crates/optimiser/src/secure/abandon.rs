@@ -64,6 +64,10 @@ impl Losses {
         self.all.first().into_iter().flatten().copied()
     }
 
+    pub fn is_secure(&self, period: usize) -> bool {
+        self.all.get(period).is_none_or(BTreeSet::is_empty)
+    }
+
     pub fn is_conceded(&self, period: usize) -> bool {
         self.conceded.get(period) == Some(&true)
     }

@@ -138,31 +138,15 @@ pub fn check(
 }
 
 impl Checked {
-    /// With another try at those for which no power flow was found.
-    pub fn tried_again(&self, point: &Point, haste: Hurry) -> Self {
-        let mut all = self.clone();
-        if !self.unsolved.is_empty() {
-            let in_time = || {
-                if haste() < Haste::Utmost {
-                    Haste::None
-                } else {
-                    Haste::Overdue
-                }
-            };
-            let (mut sweep, unsolved) = (Sweep::thorough(point), self.unsolved.iter().copied());
-            let found = check(
-                point,
-                &mut sweep,
-                unsolved,
-                (&[], &Margins::default()),
-                &in_time,
-            );
-            (all.unsolved).retain(|it| found.unsolved.contains(it) || found.unchecked.contains(it));
-            all.hits.extend(found.hits);
-            all.responses.extend(found.responses);
-            all.sort();
+    /// Takes what another try has found of some that had no power flow.
+    pub fn take_again(&mut self, trips: &[usize], found: Self) {
+        (self.unsolved).retain(|it| !trips.contains(it) || found.unsolved.contains(it));
+        self.unchecked.extend(found.unchecked);
+        if !found.responses.is_empty() {
+            self.hits.extend(found.hits);
+            self.responses.extend(found.responses);
+            self.sort();
         }
-        all
     }
 
     fn sort(&mut self) {

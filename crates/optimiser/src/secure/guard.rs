@@ -3,7 +3,7 @@
 use grid::Complex;
 use serde::{Deserialize, Serialize};
 
-use crate::margin::{Margin, Margins};
+use crate::margin::{Margin, Margins, Sway};
 use crate::outage::{Pair, Point, apply};
 
 /// A limit on a transfer is rough, and often can't be kept, so it has this share of the penalty.
@@ -95,6 +95,8 @@ pub struct Guard {
     pub fit: Fit,
     /// The most that the sum's size may be. With none, its real part may not be positive.
     pub radius: Option<f64>,
+    /// What misses may add to the sum within that radius.
+    pub sway: Sway,
     /// How much nearer to its limit the room for the areas' misses puts it.
     pub margin: f64,
     /// Its share of the penalty for insecurity.
@@ -109,6 +111,7 @@ impl Guard {
             key,
             fit,
             radius,
+            sway: Sway::default(),
             margin: 0.0,
             weight: Self::whole_weight(key.1),
             least_share: f64::INFINITY,
@@ -152,6 +155,7 @@ impl Guard {
             let sum = self.fit.at(point);
             within.radius = Some(radius - margin.spread);
             within.fit.offset += margin.shift;
+            within.sway = margin.sway;
             within.margin = margin.worst(sum) - sum.norm();
         }
         within
@@ -176,15 +180,15 @@ impl Guard {
     /// Of its radius, or 0 if it has none.
     pub fn share(&self, point: &Point) -> f64 {
         self.radius
-            .map_or(0.0, |radius| self.fit.at(point).norm() / radius)
+            .map_or(0.0, |radius| self.sway.loading(self.fit.at(point)) / radius)
     }
 
     /// How far this sum is past the limit. Within a radius it is a parabola, which is smooth at zero.
     pub fn excess(&self, sum: Complex) -> f64 {
-        match self.radius {
+        match self.radius.map(|it| (it, self.sway.loading(sum))) {
             None => sum.re,
-            Some(radius) if sum.norm_sqr() > radius * radius => sum.norm_sqr().sqrt() - radius,
-            Some(radius) => 0.5 * (sum.norm_sqr() / radius - radius),
+            Some((radius, size)) if size > radius => size - radius,
+            Some((radius, size)) => 0.5 * (size * size / radius - radius),
         }
     }
 }

@@ -9,6 +9,7 @@ mod abandon;
 mod afresh;
 mod carry;
 mod check;
+mod collapses;
 mod concede;
 mod fit;
 mod guard;

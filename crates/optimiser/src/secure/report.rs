@@ -6,6 +6,7 @@ use summary::{Loading, Security, Split, Trouble, Verdict};
 
 use super::carry::{self, Carried, Hindsight, Legacy};
 use super::check::{Checked, Hit, LISTED, MOST_LISTED};
+use super::collapses::tried_again;
 use crate::transmission::{AS_IT_WAS, SECURE, loading};
 
 use crate::Hurry;
@@ -46,6 +47,7 @@ pub fn report(day: &Day, schedule: &Candidate, unchecked: &[Vec<usize>], haste: 
     if contingencies.is_empty() || !schedule.is_balanced {
         return Security::default();
     }
+    let surest = tried_again(day, schedule, haste);
     let periods = (0..).zip(day.outlooks.iter().zip(&schedule.periods));
     let periods = day.crew.map(periods, |(period, (outlook, dispatch))| {
         let watch = outlook.watch.as_ref().expect("each period has one");
@@ -53,7 +55,7 @@ pub fn report(day: &Day, schedule: &Candidate, unchecked: &[Vec<usize>], haste: 
         let islands = watch.each(given, outlook, &dispatch.state, |rank, point, learnt| {
             let checked = dispatch.checked.as_ref().expect("it has been checked");
             (
-                Findings::new(period, point, &checked[rank].tried_again(point, haste)),
+                Findings::new(period, point, &surest[period as usize][rank]),
                 Carried::new(
                     learnt,
                     point,

@@ -8,6 +8,7 @@ use super::guard::{Guard, Key, Side, Subject};
 use super::lesson::learn;
 use super::reserve::{NEED_SHARE, Room};
 use crate::conditions::Conditions;
+use crate::flood::is_flooded;
 use crate::margin::Margins;
 use crate::network::Model;
 use crate::outage::{Point, Sweep, Topology};
@@ -105,6 +106,10 @@ impl Watch {
         };
         let learnt = Mutex::new(islands.iter().map(nothing).collect());
         Self { islands, learnt }
+    }
+
+    pub(super) fn island(&self, rank: usize) -> &Topology {
+        &self.islands[rank]
     }
 
     pub fn memory(&self) -> Memory {
@@ -226,13 +231,13 @@ impl Watch {
         review: Review,
         haste: Hurry,
     ) -> (News, Vec<Checked>) {
-        let mut all = News::default();
+        let (mut all, is_flooded) = (News::default(), is_flooded(model.grid, outlook, state));
         let found = self.each(
             (model.grid, model.rules),
             outlook,
             state,
             |_, point, learnt| {
-                let (news, found) = learnt.review(point, review, haste);
+                let (news, found) = learnt.review(point, (review, is_flooded), haste);
                 all.is_changed |= news.is_changed || news.surprise > 0.0;
                 all.surprise += news.surprise;
                 all.excess += news.excess;
@@ -244,7 +249,15 @@ impl Watch {
 }
 
 impl Learnt {
-    fn review(&mut self, point: &Point, review: Review, haste: Hurry) -> (News, Checked) {
+    fn review(
+        &mut self,
+        point: &Point,
+        (review, is_flooded): (Review, bool),
+        haste: Hurry,
+    ) -> (News, Checked) {
+        if is_flooded && review != Review::All {
+            return Default::default();
+        }
         let (studied, mut sweep) = (&point.topology.studied, Sweep::new(point));
         let keys = Vec::from_iter(self.fitted.keys().copied());
         let mut all = self.suspects.clone();
@@ -264,6 +277,10 @@ impl Learnt {
             (&keys, &self.margins),
             haste,
         );
+        if is_flooded {
+            found.responses.retain(|it| it.excess.is_some());
+            return (News::default(), found);
+        }
         let mut news = learn(self, point, &mut sweep, &found, haste);
         found.responses = found
             .responses

@@ -2,7 +2,7 @@
 
 use flexgate_optimiser::{Contingency, Outcome, Outlook};
 use grid::Complex;
-use grid::matpower::{Branch, Bus, Case};
+use grid::matpower::{Branch, Bus, Case, DcLine};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -96,6 +96,37 @@ fn day(seed: u64) -> Fleet {
     fleet
 }
 
+/// The same with other ratings after a trip, a DC line, and trips of it and of several elements at once.
+fn mixed_day(seed: u64) -> Fleet {
+    let (mut fleet, rng) = (day(seed), &mut ChaCha8Rng::seed_from_u64(!seed));
+    let (case, size) = (&mut fleet.case, AREAS + 1);
+    for branch in &mut case.branches {
+        branch.rate_c_mva = Some(branch.rate_mva * rng.random_range(0.85..1.4));
+    }
+    let from = rng.random_range(0..size);
+    case.dc_lines.push(DcLine {
+        buses: [from, (from + rng.random_range(1..size)) % size],
+        in_service: true,
+        p_range: [-50.0, 50.0],
+        q_ranges: [[-5.0, 5.0]; 2],
+        losses: [0.0, 0.02],
+        cost: None,
+    });
+    // The ring stays, so that no bus is lost.
+    let ring = case.buses.len();
+    let [chord, other] = [0, 1].map(|it| ring + it);
+    let trips = [
+        tripping(&[], &[], &[0]),
+        tripping(&[chord, other], &[], &[]),
+        tripping(&[rng.random_range(0..ring), chord], &[], &[]),
+        tripping(&[rng.random_range(0..ring)], &[2], &[]),
+        tripping(&[other], &[], &[0]),
+        tripping(&[], &[1, 2], &[0]),
+    ];
+    (fleet.rules.contingencies).extend(trips.into_iter().filter(|_| rng.random_bool(0.5)));
+    fleet
+}
+
 /// Each bit of `corner` picks an end of an area's P or Q. Plants that don't trip share the miss by their ranges, as far as they can.
 fn missed(
     fleet: &Fleet,
@@ -147,9 +178,12 @@ fn unsaid(fleet: &Fleet, outcome: &Outcome) -> Vec<String> {
                     .iter()
                     .flat_map(|it| it.loadings_mva.iter().enumerate())
                 {
-                    let rating = case.branches[row].rate_mva;
+                    let branch = &case.branches[row];
+                    let after_trips = branch.rate_c_mva.filter(|_| trip != &intact);
+                    let rating = after_trips.unwrap_or(branch.rate_mva);
                     let said = (outcome.shortages.iter()).find(|it| it.branch as usize == row + 1);
-                    let most = said.map_or(SECURE * rating, |it| 1.01 * it.loading_mva);
+                    let most =
+                        rating * said.map_or(SECURE, |it| 1.01 * it.loading_mva / it.rating_mva);
                     let is_overloaded = exact.loadings_mva[row] > (SECURE - ROUNDING) * rating;
                     if *mva > most + ROUNDING * rating && !is_overloaded {
                         all.push(format!("{at}: branch {row} has {mva} of {rating}"));
@@ -194,6 +228,16 @@ fn no_stated_error_passes_a_limit() {
 #[test]
 fn on_hundreds_more_none_is_passed_unsaid() {
     for_days(60..900, |seed| unsaid(&day(seed), &day(seed).solve()));
+}
+
+#[test]
+fn nor_with_other_ratings_dc_lines_and_trips_of_several_elements() {
+    for_days(0..200, |seed| {
+        unsaid(&mixed_day(seed), &mixed_day(seed).solve())
+    });
+    for_days(0..10, |seed| {
+        unsaid(&mixed_day(seed), &enlarged(mixed_day(seed), 0).solve())
+    });
 }
 
 #[test]

@@ -192,3 +192,19 @@ fn a_stopgap_names_the_room_that_a_full_plant_takes_away() {
         0.6,
     );
 }
+
+/// One disc round the miss would leave 69 MVA.
+#[test]
+fn a_miss_of_q_takes_little_room_from_p() {
+    let miss = Miss {
+        q_mvar: [10.0; 2],
+        ..Miss::default()
+    };
+    let mut fleet = behind_a_line(1, miss);
+    let unit = &mut fleet.case.generators[1];
+    (unit.q_min, unit.q_max) = (0.0, 0.0);
+    assert_near(loading_mva(&fleet), 79.0, 0.3);
+    fleet.case.branches.extend_from_within(..);
+    fleet.rules.contingencies = vec![tripping(&[1], &[], &[])];
+    assert_near(2.0 * loading_mva(&fleet), 79.0, 0.3);
+}

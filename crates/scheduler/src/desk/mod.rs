@@ -50,7 +50,7 @@ pub struct AreaPeriod {
     pub setpoint_mw: f64,
     /// `None` on fallback, when it also has no room.
     pub plan_mw: Option<f64>,
-    /// How far its set lets P go at the same Q, with no more stored energy than is scheduled. Orders don't limit it.
+    /// How far its set lets P go at the same Q, in all periods at once. Orders don't limit it.
     pub room_mw: [f64; 2],
     /// The same with its stores at full power, whether or not they hold the energy.
     pub reach_mw: [f64; 2],

@@ -34,7 +34,7 @@ const STRAYED: f32 = 4.0;
 const NEAR_COLLAPSE: f64 = 0.7;
 /// A bus with no load also balances at no voltage, as if shorted. An answer under this share may be that one.
 const SHORTED: f64 = 0.3;
-/// A gradual trip takes a dozen power flows. In each period, a large grid tries as many as have this many buses in all, or one.
+/// A gradual trip takes a dozen power flows. In each period, a large grid's reactive study tries as many as have this many buses in all, or one.
 const GRADUAL_BUSES: usize = 8000;
 
 type Single = num_complex::Complex<f32>;
@@ -170,6 +170,12 @@ impl<'a> Sweep<'a> {
             },
             ..Self::new(point)
         }
+    }
+
+    /// For a caller that limits those itself.
+    pub fn with_stages(mut self, has_stages: bool) -> Self {
+        self.gradual_tries = if has_stages { usize::MAX } else { 0 };
+        self
     }
 
     /// Solves up to sixteen. One that isn't solved then has no power flow.

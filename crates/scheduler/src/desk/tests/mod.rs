@@ -206,6 +206,18 @@ fn a_rating_that_binds_after_a_trip_names_it() {
     assert_near([full.loading_mva, full.shadow_price], &[100.0, 70.0], 0.2);
 }
 
+/// Whether any further columns go with these exchanges, to a tenth of a kVA.
+fn allows(summary: &Summary, exchanges: impl Iterator<Item = [f64; 2]>) -> bool {
+    let mut links = summary.links.clone();
+    for (period, exchange) in exchanges.enumerate() {
+        for (axis, sign) in [(0, -1.0), (0, 1.0), (1, -1.0), (1, 1.0)] {
+            let (terms, max) = (vec![(period, axis, sign)], sign * exchange[axis] + 1e-4);
+            links.push(Link { terms, max });
+        }
+    }
+    linear::furthest(&summary.periods, &links, 0, [1.0, 0.0]).is_some()
+}
+
 #[test]
 fn the_room_ends_where_the_set_does_and_an_operator_finds_the_same() {
     let summaries = [
@@ -226,7 +238,15 @@ fn the_room_ends_where_the_set_does_and_an_operator_finds_the_same() {
             set.contains(&setpoints).is_ok()
         };
         for (side, sign) in [(0, -1.0), (1, 1.0)] {
-            assert!(holds(&|_, it| sign * it.room_mw[side]));
+            // All periods can have their room at once, and so can only some.
+            for stride in 1..4 {
+                let each = part.setpoints.iter().zip(&day.periods).enumerate();
+                let exchanges = each.map(|(at, (point, it))| {
+                    let room = f64::from(at % stride == 0) * it.room_mw[side];
+                    [point[0] + sign * room, point[1]]
+                });
+                assert!(allows(summary, exchanges), "{side} {stride}");
+            }
             for period in 0..12 {
                 assert!(!holds(&|at, it| f64::from(at == period)
                     * sign

@@ -206,29 +206,56 @@ fn with_battery(periods: usize) -> Summary {
 }
 
 /// What an order for the last of two periods adds to each cost. Power costs 20, or 90 for an import above 11 MW.
-fn cost_of_order(bounds: &str) -> [f64; 3] {
+fn cost_of_order(bounds: &str, plan: impl Fn(&Gate) -> plan::Plan) -> [f64; 3] {
     let [without, with] = [String::new(), format!("a,{},,{bounds}", time(1))].map(|orders| {
         let files = [
             ("transmission.m", &*two_buses(&[161.0], 0.0)),
             ("orders.csv", &format!("{HEADER}{orders}")),
         ];
-        let schedule = Gate::new(&files, &[with_battery(2)], 2).solve().0;
-        let costs = schedule.header().costs;
+        let costs = plan(&Gate::new(&files, &[with_battery(2)], 2))
+            .outcome
+            .costs;
         [costs.cost, costs.cost_on_plan, costs.cost_lower_bound]
     });
     [0, 1, 2].map(|at| with[at] - without[at])
 }
 
+/// The area gets 50 for each of 0.5 MWh, and the energy is worth what the plant saves.
+const FOR_DRAINING: f64 = 25.0;
+const FOR_FILLING: f64 = 0.5 * 50.0 + 0.25 * (20.0 + 90.0) - 0.5 * 20.0;
+
 #[test]
 fn stored_energy_that_an_order_drains_is_paid_for() {
-    // The area gets 50 for each of 0.5 MWh, and the energy is worth what the plant saves.
-    assert_near(cost_of_order(",8"), &[25.0; 3], 0.2);
+    assert_near(cost_of_order(",8", Gate::plan), &[FOR_DRAINING; 3], 0.2);
 }
 
 #[test]
 fn an_order_that_raises_a_price_makes_stored_energy_no_dearer() {
-    let added = 0.5 * 50.0 + 0.25 * (20.0 + 90.0) - 0.5 * 20.0;
-    assert_near(cost_of_order("12,"), &[added; 3], 0.2);
+    assert_near(cost_of_order("12,", Gate::plan), &[FOR_FILLING; 3], 0.2);
+}
+
+#[test]
+fn an_order_costs_as_much_in_haste_and_in_a_stopgap() {
+    let (earlier, leads, haste) = (&Earlier::default(), &Leads::default(), &|| Haste::Some);
+    let hurried = |it: &Gate| {
+        plan::plan(
+            &it.inputs,
+            &it.frozen,
+            &it.sets,
+            (earlier, leads),
+            1,
+            haste,
+            None,
+        )
+        .unwrap()
+    };
+    let rough = |it: &Gate| {
+        let kind = crate::punctual::Stopgap::Rough;
+        plan::stopgap(kind, &it.inputs, &it.frozen, &it.sets, earlier, 1, haste).unwrap()
+    };
+    let each = [",8", "12,"].map(|it| [cost_of_order(it, hurried), cost_of_order(it, rough)]);
+    let costs = each.as_flattened().iter().map(|it| it[0]);
+    assert_near(costs, &[[FOR_DRAINING; 2], [FOR_FILLING; 2]].concat(), 0.2);
 }
 
 #[test]

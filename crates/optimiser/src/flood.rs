@@ -1,0 +1,47 @@
+//! Periods with more power left over than all generators could go down by.
+//!
+//! Their solve spends what it can of that on losses, which fills branch after branch and outranks guards and margins.
+//! It never settles either, so two solves differ there by chance. So such a period is checked and audited, and its
+//! alarms stand, but it teaches no guard and is no cause for another solve.
+
+use std::collections::BTreeSet;
+
+use summary::Kind;
+
+use crate::day::{Candidate, Day};
+use crate::{GridState, Outcome, Outlook, Transmission};
+
+/// A smaller surplus may only be an unfinished solve's.
+const LEAST_MW: f64 = 1.0;
+
+pub fn is_flooded(grid: &Transmission, outlook: &Outlook, state: &GridState) -> bool {
+    let unserved = (state.breaches.iter()).filter(|it| it.kind == Kind::UnservedP);
+    let surplus = -unserved.map(|it| it.excess).sum::<f64>() - LEAST_MW;
+    let running = (0..state.generation.len()).filter(|row| grid.runs(*row, outlook));
+    let room = |row: usize| state.generation[row].re - outlook.output_range(grid.case(), row)[0];
+    surplus > 0.0 && surplus > running.map(|row| room(row).max(0.0)).sum()
+}
+
+pub fn flooded(day: &Day, schedule: &Candidate) -> BTreeSet<usize> {
+    let periods = day.outlooks.iter().zip(&schedule.periods).enumerate();
+    let flooded =
+        periods.filter(|(_, (outlook, it))| is_flooded(day.model.grid, outlook, &it.state));
+    flooded.map(|it| it.0).collect()
+}
+
+/// Whether it has such periods, and no violation in any other.
+pub fn is_only_flooded(day: &Day, schedule: &Candidate) -> bool {
+    let (flooded, mut periods) = (flooded(day, schedule), schedule.periods.iter().enumerate());
+    schedule.is_balanced
+        && !flooded.is_empty()
+        && periods.all(|(at, it)| it.is_lawful() || flooded.contains(&at))
+}
+
+impl Outcome {
+    /// Whether it has such periods, and is lawful and secure in all others.
+    pub(crate) fn is_only_flooded(&self) -> bool {
+        let mut others = (0..self.periods.len()).filter(|it| !self.flooded.contains(it));
+        !self.flooded.is_empty()
+            && others.all(|it| self.periods[it].violations.is_none() && self.losses.is_secure(it))
+    }
+}
