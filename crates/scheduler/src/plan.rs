@@ -123,8 +123,16 @@ fn plan_with(
             optimise(leads, &inputs.grid, &rules, outlooks, areas, threads, haste)
         })
     };
-    let probe: Probe =
-        &|outlooks, areas, haste| probe(&inputs.grid, &rules, outlooks, areas, threads, haste);
+    let probe: Probe = &|outlooks, areas, most, haste| {
+        probe(
+            &inputs.grid,
+            &rules,
+            outlooks,
+            areas,
+            threads.min(most),
+            haste,
+        )
+    };
     plan_by(
         inputs,
         frozen,
@@ -179,10 +187,11 @@ fn plan_by(
         let mut prepared = AreaSet::first_periods(sets.iter().flatten().copied()).into_iter();
         let firsts = Vec::from_iter(sets.iter().map(|it| it.and_then(|_| prepared.next()?.ok())));
         let firsts = Vec::from_iter(firsts.iter().map(Option::as_ref));
-        let solve = |it: &Supplies| {
+        let solve = |it: &Supplies, threads: usize| {
             probe(
                 &outlooks[..1],
                 &connect(inputs, frozen, &parts, &firsts, it).1,
+                threads,
                 haste,
             )
         };
@@ -302,7 +311,7 @@ pub fn schedule(inputs: &Inputs, frozen: &Frozen, plan: &Plan) -> Schedule {
     let violations: Vec<_> = outcome
         .each_violation()
         .chain(unplaced(inputs, parts))
-        .chain(supplies::missed(inputs, frozen, outcome))
+        .chain(supplies::missed(inputs, frozen, &outcome.periods))
         .collect();
     let ending = match outcome.ending {
         _ if outcome.is_search_put_off => summary::Ending::Unproven,

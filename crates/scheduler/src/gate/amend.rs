@@ -15,7 +15,7 @@ use summary::{
 use crate::alarms::some_of;
 use crate::congestion::congested;
 use crate::plan::{Plan, SHORTAGES_LISTED, flexible, place};
-use crate::{Earlier, Inputs, listings};
+use crate::{Earlier, Inputs, listings, supplies, unheeded};
 
 /// `schedule` was made of `plan`, which was solved for `then`. Later periods get their flows only while it `has_time`.
 pub fn amended(
@@ -58,6 +58,7 @@ pub fn amended(
     if has_moved {
         let case = inputs.grid.case();
         let edited = edited(inputs, plan, &parts, now, has_time)?;
+        found.unheeded = unheeded::passed(case, &edited.periods);
         if edited.studied < edited.periods.len() {
             let from = now.cycle.start + grid::PERIOD * edited.studied as i32;
             found.unheeded.insert(0, format!(
@@ -66,6 +67,7 @@ pub fn amended(
         }
         violations.retain(|it| !is_of_flows(it));
         violations.extend(each_violation(&edited.periods).filter(is_of_flows));
+        violations.extend(supplies::missed(inputs, now, &edited.periods));
         listed.lists = listings::with_flows(listed.lists, case, &edited.periods);
         header.congested = congested(case, &edited.periods);
         (found.unheeded).splice(..0, collapse_alarm(now.cycle.start, &edited.collapsed));
@@ -155,8 +157,8 @@ fn collapse_alarm(start: jiff::Timestamp, periods: &[usize]) -> Option<String> {
 /// Whether the edit's own power flow decides it.
 fn is_of_flows(it: &Violation) -> bool {
     matches!(
-        (it.kind, &it.element),
-        (Kind::Overload, _) | (Kind::LowVoltage | Kind::HighVoltage, Element::Bus(_))
+        it.kind,
+        Kind::Overload | Kind::Angle | Kind::LowVoltage | Kind::HighVoltage
     )
 }
 

@@ -1,4 +1,5 @@
 mod enrolment;
+mod supplies;
 
 use ledger::{Cycle, Terms};
 use summary::{Digest, Quality};
@@ -419,7 +420,7 @@ fn a_supply_is_taken_back_once_those_that_it_clashed_with_have_gone_and_the_day_
         optimiser::optimise(&inputs.grid, outlooks, areas, 1, &|| Haste::None)
     };
     let probe: Probe =
-        &|outlooks, areas, haste| probe(&inputs.grid, &rules, outlooks, areas, 1, haste);
+        &|outlooks, areas, _, haste| probe(&inputs.grid, &rules, outlooks, areas, 1, haste);
     let plan = plan_by(
         &inputs,
         &frozen,

@@ -3,17 +3,24 @@
 //! A solve with a supply that it can't keep searches long for less violation, and one round of giving up seldom ends a clash.
 //! So the rounds are solves of the first period alone, which decides who falls back.
 
+use std::collections::BTreeSet;
+
 use optimiser::{Area, Ending, Haste, Hurry, Offer, Outcome, Outlook, Transmission};
+use rayon::prelude::*;
 
-use super::{ROUNDING_PU, Supplies, excesses, suits};
+use super::{ROUNDING_PU, Supplies, UNKEPT, excesses, suits};
 
-/// Supplies are tried again one at a time, in solves that have so many buses in all.
-const MOST_BUSES_TRIED: usize = 20_000;
+/// Supplies are tried again in solves that have so many buses in all.
+const MOST_BUSES_TRIED: usize = 150_000;
+/// A supply that takes a voltage further out than this isn't tried again, in per unit.
+const NEAR_PU: f64 = 1e-3;
+/// The most searches for supplies that are kept only by breaking other limits.
+const MOST_SEARCHES: usize = 6;
 /// The most solves of the day that find where its later periods clash.
 const MOST_PROBES: usize = 3;
 
-/// A [quick solve](optimiser::probe).
-pub type Probe<'a> = &'a dyn Fn(&[Outlook], &[Area], Hurry) -> Outcome;
+/// A [quick solve](optimiser::probe), on up to so many threads.
+pub type Probe<'a> = &'a (dyn Fn(&[Outlook], &[Area], usize, Hurry) -> Outcome + Sync);
 
 impl Supplies<'_> {
     /// Whether any asks for more than its bus's own limits do.
@@ -27,54 +34,120 @@ impl Supplies<'_> {
     /// Returns whether there was a clash.
     pub fn settle_first_period(
         &mut self,
-        solve: impl Fn(&Self) -> Outcome,
-        is_flexible: impl Fn(usize) -> bool,
+        solve: impl Fn(&Self, usize) -> Outcome + Sync,
+        is_flexible: impl Fn(usize) -> bool + Sync,
         haste: Hurry,
     ) -> bool {
-        let solve = |it: &Self| {
+        let solve = |it: &Self, threads: usize| {
             (haste() == Haste::None)
-                .then(|| solve(it))
+                .then(|| solve(it, threads))
                 .filter(|it| it.ending != Ending::Failed)
         };
-        let mut has_clashed = false;
+        let (mut has_clashed, mut searches) = (false, 0..MOST_SEARCHES);
         let mut best = loop {
-            match solve(self) {
+            match solve(self, usize::MAX) {
                 Some(it) if self.give_up_missed(&it, &is_flexible) => has_clashed = true,
+                Some(it) if !it.violations.is_none() && searches.next().is_some() => {
+                    match self.without_culprit(&it, |it| solve(it, usize::MAX)) {
+                        Some(fewer) => (*self, has_clashed) = (fewer, true),
+                        None => break it,
+                    }
+                }
                 Some(it) => break it,
                 None => return has_clashed,
             }
         };
-        let distance = |row: usize, range| {
-            let [under, over] = excesses(range, best.periods[0].voltages[row].norm());
-            under.max(over)
-        };
+        // An area that is taken back can help to keep others' supplies, so those that were near are tried again.
+        let mut solves = MOST_BUSES_TRIED / self.buses.len();
+        let mut hopeless = BTreeSet::new();
+        while self.take_back(
+            (&mut best, &mut hopeless),
+            (&solve, &mut solves),
+            &is_flexible,
+        ) {}
+        has_clashed
+    }
+
+    /// Tries each supply that was given up, from the nearest, while there are solves left. Returns whether it took any back.
+    fn take_back(
+        &mut self,
+        (best, hopeless): (&mut Outcome, &mut BTreeSet<usize>),
+        (solve, solves): (
+            &(impl Fn(&Self, usize) -> Option<Outcome> + Sync),
+            &mut usize,
+        ),
+        is_flexible: &(impl Fn(usize) -> bool + Sync),
+    ) -> bool {
+        let voltage = |it: &Outcome, row: usize| it.periods[0].voltages[row].norm();
         let lost = self.stated().filter(|it| self.causes[it.0].is_some());
         let mut lost = Vec::from_iter(lost.map(|(area, row, range)| {
-            (!is_flexible(area), distance(row, range), area, row, range)
+            let [under, over] = excesses(range, voltage(best, row));
+            (!is_flexible(area), under.max(over), area, (row, range))
         }));
         lost.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        let (mut failed, mut trials) = (Vec::new(), 0..MOST_BUSES_TRIED / self.buses.len());
-        for (_, _, area, row, range) in lost {
-            if suits(range, best.periods[0].voltages[row].norm()) {
-                self.causes[area] = None;
-            } else if self.fits_its_bus(row, range)
-                && !failed.contains(&(row, range))
-                && trials.next().is_some()
-            {
-                let mut more = self.clone();
-                more.causes[area] = None;
-                let is_kept = |it: &Outcome| {
-                    let missed = more.missed_in(&it.periods[0]).concat();
-                    best.gives_way_to(it)
-                        && !missed.into_iter().any(|it| it == area || is_flexible(it))
-                };
-                match solve(&more).filter(is_kept) {
-                    Some(outcome) => (*self, best) = (more, outcome),
-                    None => failed.push((row, range)),
+        // Its error is whether the area is hopeless.
+        let with = |(own, best): (&Self, &Outcome), area: usize, threads: usize| {
+            let mut more = own.clone();
+            more.causes[area] = None;
+            let outcome = solve(&more, threads).ok_or(true)?;
+            let missed = more.missed_in(&outcome.periods[0]).concat();
+            let is_kept = !missed.into_iter().any(|it| it == area || is_flexible(it));
+            let more_pu = outcome.violations.voltage_pu - best.violations.voltage_pu;
+            let is_kept = is_kept && best.gives_way_to(&outcome);
+            is_kept.then_some((more, outcome)).ok_or(more_pu > NEAR_PU)
+        };
+        // Most can't be kept, and that is found side by side. Half of the solves are left for the others.
+        let tried = lost.iter().filter(|(.., area, (row, range))| {
+            !hopeless.contains(area)
+                && self.fits_its_bus(*row, *range)
+                && !suits(*range, voltage(best, *row))
+        });
+        let tried = Vec::from_iter(tried.take(solves.div_ceil(2)).map(|it| it.2));
+        *solves -= tried.len();
+        let found = tried.par_iter().map(|it| with((self, best), *it, 1).err());
+        let (mut hopeful, mut is_any) = (Vec::new(), false);
+        for (&area, failure) in tried.iter().zip(found.collect::<Vec<_>>()) {
+            hopeful.extend(failure.is_none().then_some(area));
+            hopeless.extend((failure == Some(true)).then_some(area));
+        }
+        for (_, _, area, (row, range)) in lost {
+            if suits(range, voltage(best, row)) {
+                (self.causes[area], is_any) = (None, true);
+            } else if hopeful.contains(&area) && self.fits_its_bus(row, range) && *solves > 0 {
+                *solves -= 1;
+                if let Ok(more) = with((self, best), area, usize::MAX) {
+                    ((*self, *best), is_any) = (more, true);
                 }
             }
         }
-        has_clashed
+        is_any
+    }
+
+    /// A solve may keep every supply by breaking another limit. If this one has, it finds by halving a bus whose supplies do that.
+    fn without_culprit(
+        &self,
+        found: &Outcome,
+        solve: impl Fn(&Self) -> Option<Outcome>,
+    ) -> Option<Self> {
+        let rows = Vec::from_iter(BTreeSet::from_iter(self.each().map(|it| it.1)));
+        let without = |rows: &[usize]| {
+            let mut fewer = self.clone();
+            for (area, ..) in self.each().filter(|it| rows.contains(&it.1)) {
+                fewer.causes[area] = Some(UNKEPT);
+            }
+            fewer
+        };
+        let bare = solve(&without(&rows)).filter(|it| !it.gives_way_to(found))?;
+        // The first so many buses' supplies do no harm, and the first so many do.
+        let (mut harmless, mut harmful) = (0, rows.len());
+        while harmful > harmless + 1 {
+            let middle = harmless.midpoint(harmful);
+            match bare.gives_way_to(&solve(&without(&rows[middle..]))?) {
+                true => harmless = middle,
+                false => harmful = middle,
+            }
+        }
+        Some(without(rows.get(harmless..harmful)?))
     }
 
     /// Whether it shares a voltage with its bus's limits, and with all that are kept there.
@@ -112,7 +185,7 @@ pub fn spare_later_periods(
         .filter_map(|it| Some((it.bus, grid.row(it.bus), it.supply_pu?)));
     let supplies = Vec::from_iter(supplies);
     for _ in 0..MOST_PROBES {
-        let outcome = probe(outlooks, &held, &|| haste().max(Haste::Some));
+        let outcome = probe(outlooks, &held, usize::MAX, &|| haste().max(Haste::Some));
         if outcome.ending == Ending::Failed {
             return;
         }

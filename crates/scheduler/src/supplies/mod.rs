@@ -19,6 +19,8 @@ pub const ROUNDING_PU: f64 = 1e-4;
 /// A schedule rounds its voltages to this.
 const WRITTEN_PU: f64 = 1e-6;
 
+const UNKEPT: &str = "the grid can't keep the supply voltage that it is proved for";
+
 #[derive(Clone)]
 pub struct Supplies<'a> {
     buses: &'a [Bus],
@@ -137,8 +139,7 @@ impl<'a> Supplies<'a> {
         if missed.is_empty() {
             missed.extend(greater.into_iter().filter(|it| is_flexible(*it)));
         }
-        let cause = "the grid can't keep the supply voltage that it is proved for";
-        missed.iter().for_each(|it| self.causes[*it] = Some(cause));
+        missed.iter().for_each(|it| self.causes[*it] = Some(UNKEPT));
         !missed.is_empty()
     }
 
@@ -163,7 +164,7 @@ impl<'a> Supplies<'a> {
 }
 
 /// How far each area is from its supply, where its bus's own violation doesn't say so.
-pub fn missed(inputs: &Inputs, frozen: &Frozen, outcome: &Outcome) -> Vec<Violation> {
+pub fn missed(inputs: &Inputs, frozen: &Frozen, periods: &[GridState]) -> Vec<Violation> {
     let (supplies, ids) = (
         Supplies::new(inputs, frozen),
         Vec::from_iter(frozen.areas.keys()),
@@ -171,7 +172,7 @@ pub fn missed(inputs: &Inputs, frozen: &Frozen, outcome: &Outcome) -> Vec<Violat
     let mut all = Vec::new();
     for (area, row, range) in supplies.each() {
         let bus = Element::Bus(supplies.buses[row].id);
-        for (period, state) in (0..).zip(&outcome.periods) {
+        for (period, state) in (0..).zip(periods) {
             let kinds = [Kind::LowVoltage, Kind::HighVoltage].into_iter();
             for (kind, excess) in kinds.zip(excesses(range, state.voltages[row].norm())) {
                 let mut listed = state
