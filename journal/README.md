@@ -160,6 +160,7 @@ The [docs](../README.md) describe the present.
 | | [stopgap](stopgap.md) | A schedule that contingencies can't make late |
 | | [late-changes](late-changes.md) | Changes that come faster than solves |
 | | [audit-of-room](audit-of-room.md) | An audit of the room, apart from the solve |
+| | [tighter-room](tighter-room.md) | How much room the errors really need |
 | | [first-period-afresh](first-period-afresh.md) | The first period owes nothing to another solve |
 | | [one-area-costs-only-itself](one-area-costs-only-itself.md) | One area's figures cost only that area |
 | Testing | [drill](drill.md) | How a drill causes faults and plays the control system |

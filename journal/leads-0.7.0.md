@@ -30,5 +30,5 @@ All those whose accounts say "No release has it", and the pacing of edited sched
 | | Areas may drop the running period's lawful schedule at `confirm-leap` |
 | | A new tie stays disputed though the neighbours' old reports agree with the administrator |
 | Schedules | With two schedulers, one's refusal for late inputs may refuse the other's older solve in the last third of the time |
-| | The audit's seeded test has no DC lines, islands, trips of several elements, or a `rateC` unlike `rateA` |
+| | The audit's seeded test has no islands |
 | | `admin delay` is silently capped by the lead time |

@@ -94,4 +94,4 @@ That is far within the margins' own allowance of a tenth, so half of that may no
 
 ## Not covered
 
-Headroom is that of the intact grid, and ramps don't limit it. Voltages get no room after a contingency, nor for a generator that runs out of Q. Angles and generators' reserves get none. Neither `check` nor the verifier proves a summary's `miss` again, though its digest covers it. Shares are those of the idle grid, plus a tenth.
+Headroom is that of the intact grid, and ramps don't limit it. Voltages get no room after a contingency, nor for a generator that runs out of Q. Angles and generators' reserves get none. Shares are those of the idle grid, plus a tenth.

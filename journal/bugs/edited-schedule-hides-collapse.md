@@ -7,5 +7,5 @@ State: fixed. Rank 2.
 - **Cause:** A period with no power flow silently stayed as it was solved.
 - **Fix:** An alarm names such periods. Their flows and violations are those of the largest share of the edit that has a power flow, found by halving.
 - **Cost:** Six more power flows for each such period.
-- **Left:** The desk's files, `binding` and violations of angles are still those of the solve, in every edit.
+- **Left:** The desk's files and `binding` are still those of the solve, in every edit.
 - **Test:** `tests/bugs/schedules/edited-schedule-hides-collapse.py`.

@@ -12,4 +12,4 @@ State: open. Rank 2.
 - **Cost:** After a clash, a later period may list a miss that the areas' help could have avoided. The choice of who falls back is greedy: no one more can be kept, but another choice might keep more. On a grid of 2,869 buses only six are tried again,
   besides those that fit as the voltages stand. A fleet with any supply narrower than its bus's limits pays one solve of a period.
 - **Test:** `a_supply_is_taken_back_once_those_that_it_clashed_with_have_gone_and_the_day_is_solved_once`, in `crates/scheduler/src/plan/tests.rs`.
-- **Still open:** The greedy choice may put more areas on fallback than it must, most of all on a large grid, and a clash still slows the solve. No test shows that: with up to 11 areas on one bus, it kept the most that it could in all 77 cases that were tried.
+SUPPLIES
