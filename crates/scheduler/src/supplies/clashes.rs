@@ -12,8 +12,6 @@ use super::{ROUNDING_PU, Supplies, UNKEPT, excesses, suits};
 
 /// Supplies are tried again in solves that have so many buses in all.
 const MOST_BUSES_TRIED: usize = 150_000;
-/// A supply that takes a voltage further out than this isn't tried again, in per unit.
-const NEAR_PU: f64 = 1e-3;
 /// The most searches for supplies that are kept only by breaking other limits.
 const MOST_SEARCHES: usize = 6;
 /// The most solves of the day that find where its later periods clash.
@@ -57,21 +55,16 @@ impl Supplies<'_> {
                 None => return has_clashed,
             }
         };
-        // An area that is taken back can help to keep others' supplies, so those that were near are tried again.
+        // An area that is taken back can help to keep others' supplies, so those are tried again.
         let mut solves = MOST_BUSES_TRIED / self.buses.len();
-        let mut hopeless = BTreeSet::new();
-        while self.take_back(
-            (&mut best, &mut hopeless),
-            (&solve, &mut solves),
-            &is_flexible,
-        ) {}
+        while self.take_back(&mut best, (&solve, &mut solves), &is_flexible) {}
         has_clashed
     }
 
     /// Tries each supply that was given up, from the nearest, while there are solves left. Returns whether it took any back.
     fn take_back(
         &mut self,
-        (best, hopeless): (&mut Outcome, &mut BTreeSet<usize>),
+        best: &mut Outcome,
         (solve, solves): (
             &(impl Fn(&Self, usize) -> Option<Outcome> + Sync),
             &mut usize,
@@ -85,37 +78,30 @@ impl Supplies<'_> {
             (!is_flexible(area), under.max(over), area, (row, range))
         }));
         lost.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        // Its error is whether the area is hopeless.
         let with = |(own, best): (&Self, &Outcome), area: usize, threads: usize| {
             let mut more = own.clone();
             more.causes[area] = None;
-            let outcome = solve(&more, threads).ok_or(true)?;
+            let outcome = solve(&more, threads)?;
             let missed = more.missed_in(&outcome.periods[0]).concat();
             let is_kept = !missed.into_iter().any(|it| it == area || is_flexible(it));
-            let more_pu = outcome.violations.voltage_pu - best.violations.voltage_pu;
-            let is_kept = is_kept && best.gives_way_to(&outcome);
-            is_kept.then_some((more, outcome)).ok_or(more_pu > NEAR_PU)
+            (is_kept && best.gives_way_to(&outcome)).then_some((more, outcome))
         };
         // Most can't be kept, and that is found side by side. Half of the solves are left for the others.
-        let tried = lost.iter().filter(|(.., area, (row, range))| {
-            !hopeless.contains(area)
-                && self.fits_its_bus(*row, *range)
-                && !suits(*range, voltage(best, *row))
+        let tried = lost.iter().filter(|(.., (row, range))| {
+            self.fits_its_bus(*row, *range) && !suits(*range, voltage(best, *row))
         });
         let tried = Vec::from_iter(tried.take(solves.div_ceil(2)).map(|it| it.2));
         *solves -= tried.len();
-        let found = tried.par_iter().map(|it| with((self, best), *it, 1).err());
-        let (mut hopeful, mut is_any) = (Vec::new(), false);
-        for (&area, failure) in tried.iter().zip(found.collect::<Vec<_>>()) {
-            hopeful.extend(failure.is_none().then_some(area));
-            hopeless.extend((failure == Some(true)).then_some(area));
-        }
+        let hopeful = tried
+            .into_par_iter()
+            .filter(|it| with((self, best), *it, 1).is_some());
+        let (hopeful, mut is_any): (Vec<_>, _) = (hopeful.collect(), false);
         for (_, _, area, (row, range)) in lost {
             if suits(range, voltage(best, row)) {
                 (self.causes[area], is_any) = (None, true);
             } else if hopeful.contains(&area) && self.fits_its_bus(row, range) && *solves > 0 {
                 *solves -= 1;
-                if let Ok(more) = with((self, best), area, usize::MAX) {
+                if let Some(more) = with((self, best), area, usize::MAX) {
                     ((*self, *best), is_any) = (more, true);
                 }
             }
