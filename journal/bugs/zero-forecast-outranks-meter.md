@@ -10,6 +10,8 @@ State: fixed. Rank 1.
 - **Test:** `crates/area/src/runner/tests/contradictions.rs`.
 - **Reopened:** The area still reported `passed`, the alarm ended at a restart, and an area that states no error had none. The alarm is now in the station's journal, and only a reading that can be judged ends it. While the meter shows power that the forecast lacks, each schedule is `unverifiable`. With no stated error, a reading must be off by twice the forecast's gross power.
 - **Tried:** Any contradiction voided the result at first. Several scripts whose meters read next to nothing then lost their results, as an area with a dead meter would. So a reading between the forecast's exchange and none only raises the alarm.
-- **What is left:** Outputs that already stand stay. A forecast that is far too high passes, under the alarm. A meter with the wrong sign now costs an area its outputs and its pay.
+- **What is left:** Outputs that already stand stay.
 - **Test:** `no_result_is_known_while_it_stands_and_a_restart_does_not_end_it`, in the same file.
 - **After a leap:** The saved alarm at first outlasted clocks that were put back, so that results stayed `unverifiable`. It now ends once its reading is in the future. `tests/bugs/cluster/long-leap-skips-a-day.py --all` failed without that.
+- **Reopened again:** That exception let a forecast that is far too high pass, though its outputs may export more than a line carries. It is gone, and the scripts' meters read what their plants draw. A meter that is dead, or has the wrong sign, costs an area its passes and its pay.
+- **Test:** `no_result_is_known_whichever_way_the_meter_errs`. It replaces the test that asked for the exception.

@@ -66,8 +66,6 @@ pub type Refusals = BTreeMap<String, (String, Option<Digest>)>;
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Contradicted {
     pub alarm: String,
-    /// Whether it shows power that the forecast lacks, and not just less of it.
-    pub shows_more: bool,
     pub read_at: Timestamp,
 }
 

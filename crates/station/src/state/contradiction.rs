@@ -1,19 +1,19 @@
 //! Holds the newest meter reading against the exchange that the forecast, and the outputs that then stood, would make.
 //!
 //! Every pass rests on the forecast, and only the meter can show that to be far out. A reading can't say
-//! where in the network the difference lies, so it raises an alarm and changes no outputs. While it shows
-//! power that the forecast lacks, no schedule can be verified.
+//! where in the network the difference lies, so it raises an alarm and changes no outputs. While that
+//! stands, no schedule can be verified.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use agent::Setting;
-use grid::{Area, Complex, Conditions, Day, Kind, PERIOD};
+use grid::{Area, Complex, Conditions, Day, Device, Kind, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 
 use super::State;
-use crate::inputs::Reading;
+use crate::inputs::{Inputs, Reading};
 use crate::outputs::Output;
 use crate::record::{Contradicted, Entry, period_at};
 
@@ -48,15 +48,28 @@ pub struct Contradiction {
     worded: Option<Duration>,
 }
 
-/// A time within one period, in which the switching and the outputs stayed the same.
+/// A time within one period, in which the network, the switching and the outputs stayed the same.
 struct Spell {
     from: Timestamp,
     conditions: Conditions,
     output: Option<Arc<Output>>,
     /// By the newest forecast that had its period.
     expected: Option<Expected>,
-    /// The files that were last looked at for that.
-    area: Weak<Area>,
+    /// The files and the switching that were newest at the last look.
+    seen: (Weak<Area>, Switching),
+    /// Those of its time. Only a new forecast leaves them where they are.
+    devices: Arc<[Device]>,
+    /// What the files of its time make, with the last forecast that they had.
+    own: Option<Arc<Area>>,
+}
+
+type Switching = (BTreeMap<usize, bool>, BTreeSet<String>);
+
+fn switching(conditions: &Conditions) -> Switching {
+    (
+        conditions.branches.clone(),
+        conditions.out_of_service.clone(),
+    )
 }
 
 /// In MVA.
@@ -111,12 +124,6 @@ impl Expected {
             gross: a.gross.max(b.gross),
         };
         all.reduce(|a, b| Some(both(a?, b?)))?
-    }
-
-    /// With every exchange between it and none. A meter that has died reads one of those.
-    fn or_less(self) -> Self {
-        let ranges = self.ranges.map(|[low, high]| [low.min(0.0), high.max(0.0)]);
-        Self { ranges, ..self }
     }
 
     /// If a reading is off by more than this `share` of what it may be.
@@ -184,32 +191,53 @@ impl Spell {
                 output,
             )
         });
-        own == others
+        own == others && Arc::ptr_eq(&self.devices, &other.devices)
     }
 
     /// The `model` is the `newest` with this period's row.
+    ///
+    /// A later change of the network or its switching may have happened since, or only have been reported late. So both count.
     fn expected(
         &mut self,
-        newest: &Arc<Area>,
+        (newest, now): (&Arc<Area>, &Switching),
         model: impl FnOnce() -> Option<Arc<Area>>,
     ) -> Option<Expected> {
-        if !Weak::ptr_eq(
-            &std::mem::replace(&mut self.area, Arc::downgrade(newest)),
-            &self.area,
-        ) && let Some(area) = model()
-        {
-            // A day of one period would plan the batteries' end charge at once.
-            let with = |periods| {
-                area.day(&Conditions {
-                    periods,
-                    ..self.conditions.clone()
-                })
-            };
-            if let Ok(day) = with(self.conditions.periods).or_else(|_| with(1)) {
-                self.expected = Expected::of(&day, self.output.as_deref());
+        let seen = (Arc::downgrade(newest), now.clone());
+        let last = std::mem::replace(&mut self.seen, seen);
+        let is_news = !Weak::ptr_eq(&last.0, &self.seen.0) || last.1 != *now;
+        if is_news && let Some(area) = model() {
+            let is_own = Arc::ptr_eq(&newest.devices, &self.devices);
+            if is_own {
+                self.own = Some(area.clone());
+            }
+            let own = (self.own.iter()).map(|it| (it, switching(&self.conditions)));
+            let is_other = !is_own || *now != switching(&self.conditions);
+            let ways = own.chain(is_other.then(|| (&area, now.clone())));
+            let days = Vec::from_iter(ways.filter_map(|(area, it)| self.day(area, it)));
+            if !days.is_empty() {
+                let each = days
+                    .iter()
+                    .map(|it| Expected::of(it, self.output.as_deref()));
+                self.expected = Expected::join(each);
             }
         }
         self.expected
+    }
+
+    fn day(&self, area: &Area, (branches, out_of_service): Switching) -> Option<Day> {
+        let whole = Conditions {
+            branches,
+            out_of_service,
+            ..self.conditions.clone()
+        };
+        // A day of one period would plan the batteries' end charge at once.
+        let alone = |_| {
+            area.day(&Conditions {
+                periods: 1,
+                ..whole.clone()
+            })
+        };
+        area.day(&whole).or_else(alone).ok()
     }
 }
 
@@ -242,21 +270,13 @@ impl State {
             // Otherwise only a reading that can be judged ends the alarm, and a restart brings none.
             if let Some((expected, reading)) = self.expect_reading(&mut own.spells) {
                 let standing = self.record.contradicted.as_ref();
-                let stage = |it: Option<&Contradicted>| it.map(|it| it.shows_more);
-                let share = |stands| if stands { CLEARED } else { 1.0 };
-                let found = expected.alarm(reading, share(standing.is_some()));
-                let beyond =
-                    (expected.or_less()).alarm(reading, share(stage(standing) == Some(true)));
-                let shows_more = beyond.is_some();
+                let found = expected.alarm(reading, standing.map_or(1.0, |_| CLEARED));
                 let found = found.map(|alarm| Contradicted {
                     alarm,
-                    shows_more,
                     read_at: reading.0,
                 });
                 let is_due = own.worded.is_none_or(|it| now >= it + REWORDED_AFTER);
-                if found.as_ref() != standing
-                    && (stage(found.as_ref()) != stage(standing) || is_due)
-                {
+                if found.as_ref() != standing && (found.is_some() != standing.is_some() || is_due) {
                     own.worded = Some(now);
                     self.note(Entry::Contradicted(found));
                 }
@@ -273,10 +293,7 @@ impl State {
 
     /// Nothing says whether the meter or the forecast is right, so neither a pass nor a failure would be known.
     pub fn check_meter(&self) -> Result<(), String> {
-        match &self.record.contradicted {
-            Some(it) if it.shows_more => Err(it.alarm.clone()),
-            _ => Ok(()),
-        }
+        (self.record.contradicted.as_ref()).map_or(Ok(()), |it| Err(it.alarm.clone()))
     }
 
     fn note_spell(&self, spells: &mut VecDeque<Spell>) -> Option<()> {
@@ -294,30 +311,38 @@ impl State {
             start,
             ..heard.clone()
         };
-        let spell = Spell {
+        let inputs = self.revision.value.as_deref().ok()?;
+        let mut spell = Spell {
             // Nothing says what stood before a start that found outputs.
             from: if spells.is_empty() && self.steering.found.is_empty() {
                 start
             } else {
                 now
             },
-            conditions: self
-                .network(self.revision.value.as_ref().ok()?, &setting)
-                .ok()?,
+            conditions: self.network(inputs, &setting).ok()?,
             output: output
                 .filter(|it| !it.outputs.is_empty())
                 .map(|it| it.first_alone().into()),
             expected: None,
-            area: Weak::new(),
+            seen: Default::default(),
+            devices: inputs.area.devices.clone(),
+            own: None,
         };
         // The clock may have been set back.
         spells.retain(|it| it.from <= now && now < it.conditions.start + KEPT_FOR);
         match spells.back() {
             Some(last) if last.is_like(&spell) => {}
-            _ => spells.push_back(spell),
+            _ => {
+                spell.own = self.model_from(inputs, start);
+                spells.push_back(spell);
+            }
         }
         spells.drain(..spells.len().saturating_sub(MOST_SPELLS));
         Some(())
+    }
+
+    fn model_from(&self, inputs: &Inputs, start: Timestamp) -> Option<Arc<Area>> {
+        Some(self.record.recall.model(inputs, start, |_| true).ok()?.area)
     }
 
     fn expect_reading(&self, spells: &mut VecDeque<Spell>) -> Option<(Expected, Reading)> {
@@ -341,15 +366,14 @@ impl State {
             .take(last + 1)
             .rposition(|it| it.output.is_some());
         let first = held.map_or(first, |it| it.min(first));
+        let now = switching(&spells.back()?.conditions);
         let near = spells
             .iter_mut()
             .skip(first)
             .take_while(|it| it.from <= time + NEAR);
         let expected = near.map(|spell| {
             let start = spell.conditions.start;
-            spell.expected(&inputs.area, || {
-                Some(self.record.recall.model(inputs, start, |_| true).ok()?.area)
-            })
+            spell.expected((&inputs.area, &now), || self.model_from(inputs, start))
         });
         Some((Expected::join(expected)?, reading))
     }

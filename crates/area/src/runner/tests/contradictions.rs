@@ -76,13 +76,35 @@ async fn no_result_is_known_while_it_stands_and_a_restart_does_not_end_it() {
 }
 
 #[tokio::test]
-async fn a_meter_that_shows_only_less_power_costs_no_result() {
-    for (p_mw, verdict) in [(0.0, Verdict::Passed), (-0.5, Verdict::Unverifiable)] {
+async fn no_result_is_known_whichever_way_the_meter_errs() {
+    for p_mw in [1.8, 0.3, 0.0, -0.5] {
         let mut plant = Plant::new([1.0; 2], ERRORS);
         assert!(meter(&mut plant, p_mw).is_some());
         let schedule = plant.summary(1.0).await;
-        assert_eq!(plant.receive(schedule).await, verdict);
+        assert_eq!(plant.receive(schedule).await, Verdict::Unverifiable);
     }
+}
+
+#[test]
+fn a_reading_from_before_a_change_of_the_devices_is_no_contradiction_but_a_later_one_is() {
+    let mut plant = Plant::new([1.0; 2], ERRORS);
+    plant.wait(Duration::from_secs(90));
+    assert_eq!(meter(&mut plant, 1.0), None);
+    plant.wait(Duration::from_secs(60));
+    plant.edit_devices("mill,2,load,1,", "mill,2,load,0.4,");
+    assert_eq!(alarm(&mut plant), None);
+    plant.wait(Duration::from_secs(60));
+    assert!(meter(&mut plant, 1.0).is_some());
+}
+
+#[test]
+fn a_trip_that_is_reported_after_the_reading_that_shows_it_ends_the_alarm() {
+    let mut plant = Plant::new([1.0; 2], ERRORS);
+    plant.wait(Duration::from_secs(90));
+    assert!(meter(&mut plant, 0.0).is_some());
+    plant.wait(Duration::from_secs(90));
+    plant.rig.put("outages.csv", "id\nmill");
+    assert_eq!(alarm(&mut plant), None);
 }
 
 #[tokio::test]
