@@ -3,9 +3,10 @@
 
 use std::sync::Arc;
 
-use certificate::outer::noise_of;
+use certificate::outer::{coarse_room_of, noise_of};
 use certificate::{Classes, Frame, Headroom, PerClass, Role};
 use grid::Day;
+use summary::Quality;
 
 use crate::classes::Fleet;
 
@@ -112,11 +113,15 @@ pub fn frames(
 }
 
 /// Frames with no classes, less the energy by which a routine reading may move each store.
-pub fn with_room_for_noise(day: &Day, frames: &[Frame]) -> Vec<Frame> {
+pub fn with_room_for_noise(day: &Day, frames: &[Frame], quality: Quality) -> Vec<Frame> {
+    let room_of = match quality {
+        Quality::Coarse => coarse_room_of,
+        Quality::Full => noise_of,
+    };
     let less = |allowances: &[f32]| {
         let stores = allowances.iter().zip(&day.stores);
         stores
-            .map(|(&own, store)| shorten(f64::from(own) - noise_of(store)))
+            .map(|(&own, store)| shorten(f64::from(own) - room_of(store)))
             .collect()
     };
     let frame = |frame: &Frame| Frame {

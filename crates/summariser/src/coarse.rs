@@ -85,7 +85,7 @@ impl Run<'_> {
         let mut keys: Vec<usize> = (0..day.periods).map(|period| self.key(period)).collect();
         keys.sort_unstable();
         keys.dedup();
-        let frames = allowances::with_room_for_noise(day, &self.frames);
+        let frames = allowances::with_room_for_noise(day, &self.frames, quality);
         let prices = Default::default();
         if let Some(period) = self.suspect {
             let scribe = &mut self.scribe(period, &frames[period]);

@@ -39,7 +39,10 @@ def check():
     x.wait_for_summary()
     cycle = x.gate(2)
     verdict = x.verdict(cycle)
-    return verdict == "passed", f"after {file}, the result is {verdict}: {x.results('t')[cycle].detail}"
+    return (
+        verdict == "passed",
+        f"after {file}, the result is {verdict}: {x.results('t')[cycle].detail}",
+    )
 
 
 main(check)

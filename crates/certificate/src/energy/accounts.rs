@@ -6,7 +6,7 @@ use grid::{Day, Kind};
 
 use super::rounding::{in_few_ratios, round_up};
 use super::{Classes, Gains, Headroom, Layout, MOST_POLES, PerClass};
-use crate::outer::noise_of;
+use crate::outer::coarse_room_of;
 use crate::{Frame, Rejected};
 
 /// How far rounding may take a baseline past an energy limit, in per-unit hours.
@@ -51,10 +51,10 @@ impl Accounts {
         Self::grant(Stores::new(day, frames)?)
     }
 
-    /// The same for a coarse summary, whose allowances leave each store its [noise](noise_of). The links then do too.
+    /// The same for a coarse summary, whose allowances leave each store [room](coarse_room_of) for a reading's noise. The links then do too.
     pub(crate) fn open_with_room(day: &Day, frames: &[&Frame]) -> Result<Self, Rejected> {
         let mut stores = Stores::new(day, frames)?;
-        let noises = Vec::from_iter(day.stores.iter().map(noise_of));
+        let noises = Vec::from_iter(day.stores.iter().map(coarse_room_of));
         for (side, periods) in stores.headroom.0.iter_mut().enumerate() {
             let mut largest = vec![0.0_f64; noises.len()];
             for (headroom, frame) in periods.iter_mut().zip(frames) {

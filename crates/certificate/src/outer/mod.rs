@@ -10,7 +10,7 @@ use crate::Facet;
 use crate::halves::{halved, whole};
 use crate::physics::disc::abs;
 use crate::polygon::Polygon;
-pub use stores::{CHARGE_NOISE, Curbed, bounds_cover, curbed, noise_of};
+pub use stores::{CHARGE_NOISE, Curbed, bounds_cover, coarse_room_of, curbed, noise_of};
 
 /// The `energy_use` that one period can usually have.
 const USUAL_USE: f64 = 0.9;

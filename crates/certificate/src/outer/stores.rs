@@ -17,6 +17,12 @@ pub fn noise_of(store: &Store) -> f64 {
     CHARGE_NOISE * (store.energy_max[0] - store.energy_min[0])
 }
 
+/// What a coarse summary leaves each store, which is the step of a gauge that gives whole percents. It stands in a
+/// storm, when another may come too late.
+pub fn coarse_room_of(store: &Store) -> f64 {
+    0.01 * (store.energy_max[0] - store.energy_min[0])
+}
+
 /// A store whose energy leaves it less than its power.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Curbed {

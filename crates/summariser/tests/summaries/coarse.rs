@@ -81,8 +81,19 @@ fn it_covers_a_reading_that_moves_each_store_by_its_noise() {
     let covers = |times: f64| {
         let mut read = day.clone();
         (read.stores.iter_mut())
-            .for_each(|it| it.energy += times * certificate::outer::noise_of(it));
+            .for_each(|it| it.energy += times * certificate::outer::coarse_room_of(it));
         certificate::covers(&read, coarse.summary(), coarse.evidence())
     };
     assert_eq!([-3.0, -1.0, 1.0].map(covers), [false, true, true]);
+}
+
+#[test]
+fn its_outer_bounds_hold_for_any_charge() {
+    let [low, high] = [0.03, 0.5].map(|soc| {
+        let day = feeder::day(&[SOLAR, &format!("low,4,battery,1,0.3,,2,{soc},0.93,,")]);
+        let run = Run::new(&day, Spool::default(), &()).unwrap();
+        let (summary, _) = run.coarse().unwrap().into_parts();
+        Vec::from_iter(summary.periods.into_iter().map(|it| it.outer))
+    });
+    assert_eq!(low, high);
 }

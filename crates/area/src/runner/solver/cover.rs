@@ -6,7 +6,7 @@ use certificate::outer::{bounds_cover, noise_of};
 use certificate::{Certified, Evidence};
 use grid::Day;
 use station::search::Case;
-use summary::{Digest, Summary};
+use summary::{Digest, Quality, Summary};
 
 use super::Solver;
 use crate::runner::lock;
@@ -41,7 +41,9 @@ impl Proved {
     }
 
     fn covers(&self, day: &Day) -> bool {
-        certificate::covers(day, &self.summary, &self.evidence) && bounds_cover(&self.day, day)
+        // A coarse summary's outer bounds don't depend on the charges.
+        let is_bounded = self.summary.quality == Quality::Coarse || bounds_cover(&self.day, day);
+        is_bounded && certificate::covers(day, &self.summary, &self.evidence)
     }
 }
 

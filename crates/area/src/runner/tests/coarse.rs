@@ -110,3 +110,34 @@ async fn its_plan_is_told_before_its_turn_and_is_that_of_its_summary() {
         assert!((0..2).all(|it| (f64::from(told[it]) - saved.plan[it]).abs() < 1e-6));
     }
 }
+
+/// A gauge that gives whole percents is off by up to a hundredth of the battery's 2 MWh.
+#[tokio::test]
+async fn a_saved_coarse_summary_outlasts_a_gauges_step() {
+    let (rig, _) = Rig::with_whole_day().await;
+    let setting = Setting {
+        periods: 96,
+        ..setting(0)
+    };
+    let read = async |mwh: &str| {
+        rig.put("charge.csv", &CHARGE.replace("1.2", mwh));
+        rig.station.input(&setting).await.study.unwrap().day
+    };
+    let case = read("0.3").await;
+    let mut solver = Solver::new(&rig.station.config, true);
+    solver.board = Board::in_folder(&rig.folder, 1).patient();
+    let mut other = solver.board.claim(BUSY);
+    other.work = BUSY;
+    assert!(other.renew(Urgency::FirstSummary));
+    let (solver, (sender, coarse)) = (Arc::new(solver), oneshot::channel());
+    let mut full = std::pin::pin!(solver.summarise(case, None, Some(sender), async {}));
+    assert!(futures::poll!(&mut full).is_pending());
+    coarse.await.expect("it has no coarse summary");
+    for (mwh, is_covered) in [("0.319", true), ("0.281", true), ("0.25", false)] {
+        assert_eq!(
+            solver.covering(&read(mwh).await).is_some(),
+            is_covered,
+            "{mwh}"
+        );
+    }
+}
