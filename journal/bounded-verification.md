@@ -24,6 +24,8 @@ Six areas of 1,500 to 3,000 buses on one core, once each, on a busy machine:
 | The last full summary, against an ordinary storm's time | 8.4 times | 1.6 times |
 | A restart in a storm: the last summary | over 20 s, with five on fallback | 7.7 s |
 
+A forecast that moves by 1 to 3% just after the schedule costs none of those six its pass, and the last result takes 1.2 s.
+
 ## The proof
 
 The equations aren't convex, so no search of ours shows that there are no outputs. Two relaxations do: each period's [outer bound](outer-bound.md), and the stores' energy on a network with no losses.

@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The judge of scheduled outputs dropped any offset beyond the tolerance, since `miss` has room for it. But that room is also the only one for the errors.
 - **Fix:** The whole offset counts. So outputs that make up for it are preferred, and if there are none the area has the warning `miss`, as for any excess that it can't undo.
 - **Cost:** One more search for the first period after such a move.
-- **Test:** `a_move_that_nothing_makes_up_for_counts_against_the_claim` in `crates/area/src/runner/tests/margins.rs`.
+- **Test:** `a_move_that_nothing_makes_up_for_counts_against_the_claim` in `crates/area/src/runner/tests/margins.rs`, seen to fail without it.

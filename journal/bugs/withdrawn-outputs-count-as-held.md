@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The count was only worked out afresh, from a day that had the battery. With no such day it stayed as it was. Nor did a change in one period reach a later one that had outputs already.
 - **Fix:** Where it can't be worked out, it moves by the change in what the battery gains. Any change moves the later periods' counts too.
 - **What is left:** The count doesn't move with a battery across a tie.
-- **Test:** `outputs_that_are_withdrawn_keep_back_only_what_the_plan_would_have_given` in `crates/area/src/runner/tests/closed_loop.rs`.
+- **Test:** `outputs_that_are_withdrawn_keep_back_only_what_the_plan_would_have_given` in `crates/area/src/runner/tests/closed_loop.rs`, seen to fail without it.

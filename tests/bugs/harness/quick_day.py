@@ -52,7 +52,7 @@ class QuickDay(Registry):
         self.held = {
             name: float(it["e_mwh"]) * float(it["soc"]) for name, it in self.stores.items()
         }
-        self.told, self.exchange = dict.fromkeys(self.stores, 0.0), (1.0, 0.0)
+        self.told, self.exchange = dict.fromkeys(self.stores, 0.0), self.planned("area")
         self.flexgate("admin", "apply", "area/input", "--base", "1,0", "--out", "t.toml")
         self.flexgate("admin", "enrol", "t.toml", "--operator", "op")
         self.read()

@@ -142,6 +142,12 @@ class Registry(Processes):
         request = calls.ListReportsRequest(span=calls.Span(first_cycle=1, limit=1000), area=area)
         return {it.cycle: it.verification for it in self.ask("ListReports", request).items}
 
+    def planned(self, name):
+        """What an area that has yet to start draws in the second period of its forecast, or None if it has no summary."""
+        if self.flexgate("summarize", f"{name}/input", "--out", "planned", check=False).returncode:
+            return None
+        return json.loads((TOP / "planned/summary.json").read_text())["periods"][1]["plan"]
+
     def close(self):
         cycle = self.cycle().number
         self.flexgate("admin", "close", cycle)
