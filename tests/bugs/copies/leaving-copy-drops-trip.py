@@ -17,7 +17,7 @@ def check():
     has_trip = lambda it: states(it).get("bus:2-3") is False
     room.links.cut([first], [second])
     room.links.cut(["t"], room.members)
-    journal = lambda: sum(it.stat().st_size for it in (TOP / first / "t/state").glob("journal*"))
+    journal = lambda: (TOP / first / "t/state/journal").stat().st_size
     source.set(10, False)
     room.expect("the trip", lambda: has_trip(first))
     before = journal()

@@ -38,8 +38,7 @@ def check():
         for it in names
         if not any((own / it).exists() for own in (aged, TOP / second / AREA, TOP / third / AREA))
     ]
-    extra = {str(it.relative_to(aged)) for it in aged.rglob("*") if not it.is_dir()} - set(names)
-    return not lost, f"on no machine now: {lost}; also left: {extra}"
+    return not lost, f"on no machine now: {lost}"
 
 
 main(check)
