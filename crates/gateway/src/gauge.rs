@@ -7,7 +7,7 @@ use jiff::{SignedDuration, Timestamp};
 use station::telecontrol::PointState;
 
 use crate::memory::KeptState;
-use crate::points::Point;
+use crate::points::{Input, Point, Signal};
 use crate::wire::asdu::{Object, Value, quality};
 
 /// How far a source's clock may be from the area's.
@@ -213,6 +213,8 @@ impl Gauge {
             !is_asked
                 && before.is_some_and(|it| Some(time) < it.tag || time + CLOCK_ERROR < it.time)
         };
+        let is_closing = self.point.signal == Signal::In(Input::Tie)
+            && before.is_some_and(|it| it.value < value);
         let time = match tag {
             None => Ok(now),
             Some(None) => Err("its time is invalid"),
@@ -223,6 +225,10 @@ impl Gauge {
                 return before.is_some_and(|it| it.value != value && now > it.came.1 + ASK_AGAIN);
             }
             Some(Some(time)) if is_overtaken(time) => Err("its time is before its last"),
+            // A tie's closing moves its section for good, so one that may be a replay waits for the answer.
+            Some(Some(time)) if is_closing && before.is_some_and(|it| time < it.time) => {
+                Err("its time is before its last")
+            }
             Some(Some(time)) => Ok(time.min(now)),
         };
         self.doubt = time.err();
