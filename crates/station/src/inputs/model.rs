@@ -75,9 +75,42 @@ impl documents::Reader for Reader<'_> {
             (SWITCHING | OUTAGES, _) => {
                 succession::admit_list(name, inputs, previous.or(self.misfit))
             }
+            (AreaFiles::DEVICES, _) => {
+                admit_ids(inputs, previous.or(self.misfit))?;
+                succession::admit_model(name, inputs, previous.or(self.misfit))
+            }
             _ => succession::admit_model(name, inputs, previous.or(self.misfit)),
         }
     }
+}
+
+/// Any text is an id, so a row that was commented out would count in full. `#3` is only a number.
+fn admit_ids(inputs: &Inputs, previous: Option<&Inputs>) -> std::result::Result<(), String> {
+    let is_comment = |id: &&String| {
+        let is_numbered = |rest: &str| rest.starts_with(|it: char| it.is_ascii_digit());
+        id.starts_with("//")
+            || id
+                .strip_prefix(['#', '%'])
+                .is_some_and(|it| !is_numbered(it))
+    };
+    let comments = |it: &Inputs| {
+        Vec::from_iter(
+            it.area
+                .devices
+                .iter()
+                .map(|it| &it.id)
+                .filter(is_comment)
+                .cloned(),
+        )
+    };
+    let known = previous.map(comments).unwrap_or_default();
+    let new = comments(inputs).into_iter().find(|it| !known.contains(it));
+    new.map_or(Ok(()), |id| {
+        Err(format!(
+            "{}: the row of {id:?} looks commented out, but would count. Remove it, or give it another id",
+            AreaFiles::DEVICES
+        ))
+    })
 }
 
 impl Reader<'_> {

@@ -11,8 +11,13 @@ use super::Inputs;
 use super::review_list::{ReviewList, Verdict, revision};
 
 const PATIENCE: Duration = Duration::from_secs(10);
-/// Each MATPOWER case or pandapower network has one of these near its start.
-const MARKS: [&str; 4] = ["baseMVA", "mpc.bus", "pandapowerNet", "\"bus\""];
+/// Each MATPOWER case or pandapower network has all of one of these near its start.
+const MARKS: [&[&str]; 4] = [
+    &["baseMVA"],
+    &["mpc.bus"],
+    &["pandapowerNet"],
+    &["\"bus\"", "vn_kv"],
+];
 
 /// Those that came after the network in force, with whether each counts as refused by now.
 pub fn find<'a>(review_list: &ReviewList<'a>, inputs: &Inputs) -> Vec<(&'a Document, bool)> {
@@ -46,7 +51,9 @@ fn looks_like_network(bytes: &[u8]) -> bool {
         // It may be UTF-16.
         text = text.replace('\0', "").into();
     }
-    MARKS.iter().any(|it| text.contains(it))
+    MARKS
+        .iter()
+        .any(|all| all.iter().all(|it| text.contains(it)))
 }
 
 pub fn cause(document: &Document, inputs: &Inputs) -> String {
