@@ -14,7 +14,7 @@ import threading
 import time
 from contextlib import suppress
 
-from harness import CONTROL, main, say
+from harness import CONTROL, main, say, until
 from harness.one_area import Site
 from harness.plant import battery
 from harness.processes import free_port
@@ -97,7 +97,8 @@ def check():
         due, has = dict(sent), dict(proxied.events())
         is_old = lambda kind: kind not in has or [kind, has[kind]] in sent
         newest = dict(direct.events())
-        if any(has.get(it) not in (due[it], newest[it]) and is_old(it) for it in due):
+        lags = any(has.get(it) not in (due[it], newest[it]) and is_old(it) for it in due)
+        if lags or not until(lambda: dict(direct.events()) == dict(proxied.events()), 10):
             late.append(step)
 
     x.pass_gate(0)
