@@ -17,7 +17,7 @@ The standby also fell behind. A document took two calls, one to learn that it wa
 ## The design
 
 - **A barrier replaces the quiet moment.** For each shipment the active copy knows when the last one that arrived was begun. After 5 s, the standby must have all that there was when the handover was first clear of a gate, or 10 s ago if that is later. A gate moves the barrier, so the successor always has the last schedule's orders.
-- **The note trails the standby.** A successor holds only for a document that is noted. Once the standby is found ready, no note passes it for 10 s, which outlasts the claim.
+- **The note trails the standby.** A successor holds only for a document that is noted. Once the standby is found ready, no note passes it for 10 s, which outlasts the claim. That [was wrong](bugs/handover-revives-withdrawn-rows.md) for a document that has changed rows, whose note now never waits.
 - **A summary is given up only if it is being outrun.** Time alone would abandon a large area's slow summary. So three must have been begun while the handover waited.
 - **A wanted document that has been replaced brings all newer ones.** That costs nothing while the link keeps up.
 

@@ -222,6 +222,9 @@ impl StationRunner {
             (self.outputs_timestamp.as_ref()).filter(|_| writing.changes.contains(&true));
         outputs_timestamp.inspect(|it| it.remove());
         let (clock, is_correction) = (writing.clock, writing.is_correction);
+        if is_correction && writing.changes.contains(&true) {
+            self.pair.iter().for_each(|it| it.note_correction());
+        }
         let (written, now) = (writing.carry_out(&self.outputs), self.now());
         if let Some((outputs_timestamp, clock)) = outputs_timestamp.zip(clock) {
             // Without it, the next stop only counts as a gap.

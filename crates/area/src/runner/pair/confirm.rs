@@ -182,9 +182,23 @@ impl StationRunner {
 }
 
 impl Pair {
+    pub fn note_correction(&self) {
+        self.corrected_at.send_replace(Some(Instant::now()));
+    }
+
+    /// No note waits once rows have been taken back. A successor had better hold than bring them back.
+    async fn await_sharing(&self, cited: &[Name], own: &Holdings) {
+        let mut corrected_at = self.corrected_at.subscribe();
+        tokio::select! {
+            biased;
+            _ = corrected_at.wait_for(|it| it.is_some_and(|it| it.elapsed() < CROSSING)) => {}
+            () = self.await_standby(cited, own) => {}
+        }
+    }
+
     /// A successor holds while it lacks a noted document, so during a handover the standby has each one
     /// first. A pool may begin a handover at any time, so there that goes for any standby that keeps up.
-    async fn await_sharing(&self, cited: &[Name], own: &Holdings) {
+    async fn await_standby(&self, cited: &[Name], own: &Holdings) {
         let has_record = lock(&self.shortfall).has_arrived(pool::Holding::Record);
         let keeps_up = has_record && !self.lacks_update() && !self.is_filling();
         if !(lock(&self.looks).is_under_way() || self.place.is_some() && keeps_up) {

@@ -70,6 +70,8 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
     let (deadline, mut had_summary) = (Instant::now() + limit, None);
     // Since when it has been clear of any gate, and whether one is known to be near.
     let (mut clear_since, mut is_at_gate) = (None::<(u64, Instant)>, false);
+    // What the old copy alone had when it gave way. Its machine may be stopped once this has ended.
+    let mut owed = None::<Vec<documents::Id>>;
     let mut advance = async || {
         let waited = clear_since.map_or(Duration::ZERO, |it| it.1.elapsed());
         let ours: CopyStatus = own
@@ -87,6 +89,11 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
             _ => None,
         };
         if token(theirs.role).is_some() {
+            owed.take_if(|_| matches!(ours.role, Role::Active { .. }));
+            let owed = owed.get_or_insert_with(|| ours.unshared.clone());
+            if let Some(id) = owed.iter().find(|it| ours.unshared.contains(it)) {
+                bail!("the other copy is active, but lacks {}", id.name);
+            }
             let is_named = theirs.named == Some(view.status.incarnation);
             ensure!(
                 is_named || view.last_ended.is_none(),

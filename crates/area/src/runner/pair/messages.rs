@@ -98,6 +98,8 @@ pub struct CopyStatus {
     pub time: Timestamp,
     /// Why the other copy lacks something that this one has.
     pub lag: Option<String>,
+    /// Its documents that the other copy lacks, if it was asked to [`Request::Look`].
+    pub unshared: Vec<Id>,
     /// The incarnation that its outputs name.
     pub named: Option<u64>,
     /// The cycle for which it has a summary in the registry.

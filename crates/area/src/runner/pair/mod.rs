@@ -81,6 +81,8 @@ pub struct Pair {
     gave_way_at: Mutex<Option<Instant>>,
     pub was_given_way: Notify,
     looks: Mutex<handover::Looks>,
+    /// When this copy last took back rows.
+    corrected_at: watch::Sender<Option<Instant>>,
     /// The documents that this copy's last note cites.
     noted: Mutex<Vec<documents::Name>>,
     /// The record, and the entries since the last update, unless those have been given up.
@@ -143,6 +145,7 @@ impl Pair {
             gave_way_at: Mutex::default(),
             was_given_way: Notify::new(),
             looks: Mutex::default(),
+            corrected_at: watch::Sender::default(),
             noted: Mutex::default(),
             outbox: watch::Sender::new((record.clone(), None)),
             proofs: watch::Sender::default(),

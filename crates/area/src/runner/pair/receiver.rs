@@ -76,6 +76,7 @@ impl StationRunner {
                 let unheard = self.survey_for_handover(&pair).await.err();
                 let mut status = self.copy_status(&pair, counting);
                 status.lag = status.lag.or(unheard.map(|it| format!("{it:#}")));
+                status.unshared = pair.unshared(&self.inlet().shown());
                 if status.lag.is_none() {
                     lock(&pair.looks).note_ready();
                 }
@@ -183,6 +184,7 @@ impl StationRunner {
             time: self.horizon.borrow().clock.time(self.now()),
             lag: (pair.lack(counting).map(|it| it.text))
                 .or_else(|| pair.lack_of_noted(&self.inlet().shown())),
+            unshared: Vec::new(),
             named: status.incarnation,
             saved_in: status.saved.as_ref().map(|it| it.cycle),
             proved: proved.filter(|it| pair.check_waiting().is_err() || lock(&pair.stock).has(*it)),

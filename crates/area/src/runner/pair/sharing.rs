@@ -82,6 +82,14 @@ impl Pair {
         own == theirs
     }
 
+    /// The delivered documents that the other copy was last known to lack.
+    pub(super) fn unshared(&self, own: &Holdings) -> Vec<Id> {
+        let heard = self.heard.borrow();
+        let is_lacking = |id: &&Id| !first::is_first(id) && heard.iter().any(|it| !it.has_had(id));
+        let ids = own.documents().map(|it| &it.id);
+        ids.filter(is_lacking).cloned().collect()
+    }
+
     /// A document that the other copy has been unable to pass on.
     pub(super) fn awaited(&self, own: &Holdings) -> Option<Id> {
         let mut theirs = self.their_inventory().held.into_keys();
