@@ -100,7 +100,7 @@ impl<'a> Course<'a> {
             true => &[(error, false), (0.0, true), (error, true)],
             false => &[(0.0, true)],
         };
-        let mut best = self.for_blends().follow_once(exchanges);
+        let mut best = self.follow_once(exchanges);
         for &(overlooked, mends) in others {
             let other = Self {
                 overlooked,
@@ -198,7 +198,7 @@ impl<'a> Course<'a> {
         (self.pause)().is_continue()
     }
 
-    /// For its first try, which takes little time, and is all that a schedule needs unless the input has changed.
+    /// For a try that mends nothing. It takes little time, and is all that a schedule needs while the forecast stays within its errors.
     pub fn for_blends(&self) -> Self {
         let pause = if self.is_leisurely {
             self.pause
@@ -208,13 +208,17 @@ impl<'a> Course<'a> {
         Self { pause, ..*self }
     }
 
-    /// A setpoint may pass its facets by a solver's tolerance, and a blend may miss it by a little.
-    /// A store sums those errors over the day, which can be too much for the period in which it
-    /// meets a limit. A second try then spreads them over the periods before.
     fn follow_once(&self, exchanges: &[[f64; 2]]) -> Carried {
         if self.mends {
             return Mending::follow(self, exchanges, &[]);
         }
+        self.for_blends().follow_blends(exchanges)
+    }
+
+    /// A setpoint may pass its facets by a solver's tolerance, and a blend may miss it by a little.
+    /// A store sums those errors over the day, which can be too much for the period in which it
+    /// meets a limit. A second try then spreads them over the periods before.
+    fn follow_blends(&self, exchanges: &[[f64; 2]]) -> Carried {
         let (mut first, mut second) = (Try::default(), Try::default());
         let failure = self.judge(exchanges, &[], &mut first).err();
         let most_spread = ALLOWED_MISS * self.day.periods as f64;

@@ -30,17 +30,24 @@ impl Held {
     }
 
     /// What to note once the batteries' gains in the period from `start` have changed, from the first of their
-    /// `gains` to the second, in MWh. It is worked out afresh for those that its `day` has.
+    /// `gains` to the second, in MWh. It is worked out afresh for those that its outputs' `day` has, if the schedule's plan had them too.
     pub fn after(
         &self,
         start: Timestamp,
         day: Option<(&Day, &Conditions)>,
         gains: &BTreeMap<String, [f64; 2]>,
+        was_planned: impl Fn(&str) -> bool,
     ) -> Vec<Entry> {
         let (before, noted) = (self.at(start), self.at(start + PERIOD));
         let of = |all: &HeldEnergies, id: &str| all.get(id).copied().unwrap_or_default();
-        // A battery that is off, or whose outputs went with its input, differs only by what it gains.
-        let moved = |(id, [then, now]): (&String, &[f64; 2])| (id.clone(), now - then);
+        // An outage or a withdrawal can undo what the schedule asked of a battery, but asks nothing of it.
+        let moved = |(id, [then, now]): (&String, &[f64; 2])| {
+            let undone = of(&before, id) - of(&noted, id);
+            (
+                id.clone(),
+                (now - then).clamp(undone.min(0.0), undone.max(0.0)),
+            )
+        };
         let mut moves = HeldEnergies::from_iter(gains.iter().map(moved));
         if let Some((day, conditions)) = day {
             let base = day.network.base_mva;
@@ -48,7 +55,7 @@ impl Held {
                 let id = &day.devices[store.device].id;
                 let Some([_, gain]) = gains
                     .get(id)
-                    .filter(|_| day.devices[store.device].may_hold_back())
+                    .filter(|_| day.devices[store.device].may_hold_back() && was_planned(id))
                 else {
                     continue;
                 };

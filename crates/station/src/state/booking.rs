@@ -328,16 +328,19 @@ impl State {
         let execution = executions.find(|it| it.orders.start == start);
         let case = execution.and_then(|execution| {
             let decision = execution.decision.as_ref()?;
-            (decision.first.is_some() || record.told.contains_key(&start)).then_some(())?;
+            decision.first.as_ref()?;
             decision.case.as_ref().or(execution.case.as_ref())
         });
+        let evidence = execution.and_then(|it| it.orders.schedule.as_ref()?.evidence.as_ref());
+        let was_planned =
+            |id: &str| evidence.is_none_or(|it| it.devices().iter().any(|it| it.0 == id));
         let with_new = |(id, then): (String, f64)| {
             let now = record.account.gain_in(start, &id);
             (id, [then, now])
         };
         let gains = before.into_iter().map(with_new).collect();
         let day = case.map(|it| (&*it.day, &*it.conditions));
-        for entry in record.held.after(start, day, &gains) {
+        for entry in record.held.after(start, day, &gains, was_planned) {
             self.note(entry);
         }
     }

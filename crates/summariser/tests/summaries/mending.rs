@@ -203,3 +203,12 @@ near,2,battery,0.6,0.1,0.5,{soc},0.9,,\nfar,3,battery,1,0.3,1,0.4,0.95,,"
     }
     assert!(counts.iter().all(|it| *it >= 5), "{counts:?}");
 }
+
+#[test]
+fn a_move_within_the_errors_passes_with_no_time_for_mending() {
+    let devices = "id,bus,kind,p_mw,q_mvar,profile\nworks,2,load,1,0,rise\nroofs,2,solar,0.5,0.3,";
+    let settings = "forecast_error = { load = 0.05, solar = 0.1 }";
+    let [before, after] = [1.0, 1.04].map(|it| longer_day(settings, &LINES, devices, &[it; 2]));
+    let stop: Pause = &|| std::ops::ControlFlow::Break(());
+    assert_eq!(verdicts(&before, &after, 0.0, stop), [None, None]);
+}
