@@ -24,7 +24,7 @@ All those whose accounts say "No release has it", and the pacing of edited sched
 | Points | After a silent cut, the gateway dates stale meter values as new for about 35 s. A fallback may rest on a reading of half an hour ago anyway, so that can only put 4% of one period's mean at the last value |
 | Lists | `ties.csv` ignores its lot's fate. With over 16 refused `ties.csv`, the oldest one's tie may be forgotten |
 | | An area has no alarm for a list that went ahead of a refused network |
-| Copies | Removing a tie from a pair's configs in turns blocks the handover |
+| Copies | Removing a tie from a pair's configs in turns blocks the handover. If only a pool's standby accepts a new certificate, and is replaced before `revoke --keep`, the area stays down |
 | | No role has been run with each of its disks hung in turn. A standby whose `state` hung once gained 0.7 threads a second. An area that is revoked while a write of its outputs hangs can't end, so a pool's stream keeps its rows |
 | Registry | A crowded client may take 10 s to leave a hung replica. Retries at a full disk use up an area's allowance |
 | | Areas may drop the running period's lawful schedule at `confirm-leap` |
