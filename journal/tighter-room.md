@@ -26,7 +26,7 @@ Weighted by their prices, the binding lines kept 3.27 million of room where the 
 
 ## A box, in the solve
 
-It matters where areas' Q does cross full lines: a line of 100 MVA that feeds a miss of 10 Mvar now carries 99.7 at its worst, where it kept 11 MVA.
+It matters where areas' Q does cross full lines: a line of 100 MVA that feeds a miss of 10 Mvar now carries 99.7 at its worst, where it carried 89.7.
 
 | option | verdict |
 | --- | --- |
@@ -39,6 +39,7 @@ The day above takes 21 steps either way. All of the audit's seeded days hold, an
 ## A sharper `miss`
 
 The drift gave every node the greatest change of voltage anywhere, and took a lateral's change of loss in any direction. Two more sweeps now use each node's own, and a loss along its branch's impedance. Only `miss` uses them, so no set changes.
+They cost time: eight areas took 9.6, 11.2 and 10.4 CPU-s, against 9.3, 9.9 and 9.8 before, by turns on a busy machine in the dev profile.
 
 These are sums of `miss` over sums of the worst that power flows show, at the edges of the set and of the errors, for 32 periods of an area of 600 buses. The test is `crates/summariser/tests/summaries/misses.rs`.
 

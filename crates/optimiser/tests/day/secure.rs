@@ -543,28 +543,35 @@ fn what_is_lost_for_most_of_the_day_is_not_secured_once_at_the_cost_of_others() 
 /// A series capacitor trips, which leaves its line open. Newton's method finds no power flow, but there is one.
 #[test]
 fn no_trip_is_said_to_leave_no_power_flow_for_lack_of_time() {
-    let case = "mpc.baseMVA = 100;
-        mpc.bus = [1 3 0 0 0 0 1 1 0 380 1 1 1; 2 2 899 0 0 0 1 1 0 380 1 1 1; 3 1 0 0 0 0 1 1 0 380 1 1.2 0.8];
-        mpc.gen = [1 0 0 900 -900 1 100 1 2000 0; 2 0 0 900 -900 1 100 1 0 0];
-        mpc.branch = [1 3 0 -0.2 0 0 0 0 0 0 1; 3 2 0 1 0 1000 0 50 0 0 1; 1 2 0 0.1 0 1000 0 1000 0 0 1];
-        mpc.gencost = [2 0 0 2 40 0; 2 0 0 2 90 0];";
-    let fleet = |line: &str| {
+    let fleet = |[mw, capacitor, line]: [f64; 3]| {
+        let case = format!(
+            "mpc.baseMVA = 100;
+            mpc.bus = [1 3 0 0 0 0 1 1 0 380 1 1 1; 2 2 {mw} 0 0 0 1 1 0 380 1 1 1; 3 1 0 0 0 0 1 1 0 380 1 1.2 0.8];
+            mpc.gen = [1 0 0 900 -900 1 100 1 2000 0; 2 0 0 900 -900 1 100 1 0 0];
+            mpc.branch = [1 3 0 {capacitor} 0 0 0 0 0 0 1; 3 2 0 {line} 0 1000 0 50 0 0 1; 1 2 0 0.1 0 1000 0 200 0 0 1];
+            mpc.gencost = [2 0 0 2 40 0; 2 0 0 2 90 0];"
+        );
         let mut fleet = pair(0.0, &[1.0; 5]);
-        let case = case.replace("-0.2 0 0 0 0 0 0 1; 3 2 0 1 ", line);
         fleet.case = grid::matpower::Case::parse("case", case.as_bytes()).unwrap();
         fleet.members.clear();
         fleet.rules.contingencies = vec![tripping(&[0], &[], &[])];
         fleet
     };
-    for line in [
-        "-0.2 0 0 0 0 0 0 1; 3 2 0 1 ",
-        "-0.08 0 0 0 0 0 0 1; 3 2 0 0.4 ",
+    for case in [
+        [700.0, -0.24, 0.6],
+        [700.0, -0.4, 2.0],
+        [800.0, -0.12, 0.6],
+        [900.0, -0.2, 1.0],
     ] {
-        for fleet in [fleet(line), crate::large::enlarged(fleet(line), 0)] {
+        for fleet in [fleet(case), crate::large::enlarged(fleet(case), 0)] {
             for haste in [Haste::None, Haste::Utmost, Haste::Spent] {
                 let security = fleet.solve_with(2, &|| haste).security;
                 let listed = Vec::from_iter(security.loadings.iter().map(|it| it.branch));
-                assert_eq!(listed, [3; 5], "{haste:?}: {:?}", security.verdicts);
+                assert_eq!(
+                    listed, [3; 5],
+                    "{case:?} {haste:?}: {:?}",
+                    security.verdicts
+                );
             }
         }
     }
