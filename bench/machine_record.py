@@ -2,23 +2,27 @@
 """Records one machine's part in a `flexgate spread`, for `where_time_goes.py`.
 
     speed OUT FLEXGATE AREA   before the run: times one area's summary on every core at once
-    load OUT [PROCESS]        until it is ended: samples the processors, links and disks
+    load OUT [PROCESS]        until it is ended: samples the processors, links, disks and memory
     calls OUT HISTORY         afterwards: keeps the times of the calls, without their payloads
 
 PROCESS names a program that carries the machine's traffic, such as a tunnel.
 It needs only Python's own library.
 """
 
+import itertools
 import json
 import os
 import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
-SAMPLE_S = 0.2
-KEPT = ("op", "area", "cycle", "event", "schedule_id", "outcome")
+SAMPLE_S, SAMPLES_A_WEIGHING = 0.2, 15
+KEPT = ("op", "area", "cycle", "event", "target", "tie", "ties", "version", "start", "schedule_id")
+KEPT_OF_ANSWERS = ("result", "outcome")
 
 
 def speed(out: Path, flexgate: str, area: str) -> None:
@@ -39,12 +43,27 @@ def _rows(file: str) -> list[list[str]]:
     return [line.replace(":", " ").split() for line in Path(file).read_text().splitlines()]
 
 
+def _private_mib() -> Counter[str]:
+    """Of this machine's `flexgate` processes, by their command."""
+    found: Counter[str] = Counter()
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError, ValueError):
+            program, command, *_ = (process / "cmdline").read_text().split("\0")
+            if "flexgate" in program:
+                _, resident, shared, *_ = map(int, (process / "statm").read_text().split())
+                found[command] += (resident - shared) * os.sysconf("SC_PAGESIZE") >> 20
+    return found
+
+
 def load(out: Path, process: str | None = None) -> None:
     """Every figure is a running total: of ticks, bytes or milliseconds."""
     found = subprocess.run(["pgrep", "-x", process or "-"], capture_output=True, check=False)
     carriers = [f"/proc/{int(it)}/stat" for it in found.stdout.split()]
-    with (out / "load.jsonl").open("w", buffering=1) as file:
-        while True:
+    with (
+        (out / "load.jsonl").open("a", buffering=1) as file,
+        (out / "memory.jsonl").open("a", buffering=1) as memory,
+    ):
+        for count in itertools.count():
             user, nice, system, idle, iowait, irq, softirq, steal = map(
                 int, _rows("/proc/stat")[0][1:9]
             )
@@ -59,9 +78,12 @@ def load(out: Path, process: str | None = None) -> None:
                 "idle": idle,
                 "bytes_in": max(int(it[1]) for it in links),
                 "bytes_out": max(int(it[9]) for it in links),
+                "packets_in": max(int(it[2]) for it in links),
                 "disk_ms": max(int(it[12]) for it in _rows("/proc/diskstats")),
             }
             print(json.dumps(sample), file=file)
+            if count % SAMPLES_A_WEIGHING == 0:
+                print(json.dumps({"at": sample["at"], **_private_mib()}), file=memory)
             time.sleep(SAMPLE_S)
 
 
@@ -73,8 +95,8 @@ def calls(out: Path, history: str) -> None:
             line = json.loads(text)
             call = found.setdefault(f"{file.name} {line['call']}", {})
             call["sent" if "op" in line else "answered"] = line["at_ns"] / 1e9
-            call.update((key, line[key]) for key in KEPT if key in line)
-    kept = [it for it in found.values() if it.get("op") not in ("heartbeat", "withdraw")]
+            call.update((key, line[key]) for key in KEPT + KEPT_OF_ANSWERS if key in line)
+    kept = [it for it in found.values() if it.get("op") != "heartbeat"]
     (out / "calls.json").write_text(json.dumps(kept))
 
 

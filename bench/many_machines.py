@@ -141,10 +141,14 @@ def write_hosts(args: argparse.Namespace, areas: list[Path]) -> None:
     write_rows(args.out / "hosts.csv", "process,host,port", rows)
 
 
-def swap_in(public: Path, out: Path) -> None:
+def areas_of(fleet: Path) -> list[Path]:
+    return sorted((fleet / "areas").iterdir(), key=lambda it: (len(it.name), it.name))
+
+
+def swap_in(public: Path, out: Path) -> list[str]:
     """Replaces a tenth of the areas, spread evenly over those with no tie, and their storms."""
     tied = {it["area"] for it in read_rows(out / "ties.csv")}
-    areas = sorted((out / "areas").iterdir(), key=lambda it: (len(it.name), it.name))
+    areas = areas_of(out)
     free = [it for it in areas if it.name not in tied]
     donors = sorted((public / "areas").iterdir())[: len(areas) // 10]
     forecasts = {}
@@ -159,6 +163,7 @@ def swap_in(public: Path, out: Path) -> None:
     for row in read_rows(out / STORMS):
         if row["event"] == "weather" and row["target"] in forecasts:
             shutil.copy(next(forecasts[row["target"]]), out / row["value"])
+    return list(forecasts)
 
 
 def generate(args: argparse.Namespace) -> None:
@@ -179,7 +184,7 @@ def main() -> None:
         write_scaled(given, args.scale, args.case)
     if not args.out.exists():
         generate(args)
-    areas = sorted((args.out / "areas").iterdir(), key=lambda it: (len(it.name), it.name))
+    areas = areas_of(args.out)
     if args.operators:
         name_operators(areas, args.operators)
     if args.case:

@@ -31,7 +31,8 @@ class Machine:
     @property
     def role(self) -> str:
         ops = {it.get("op") for it in self.calls}
-        roles = {"close": "conductor", "submit": "areas", "deliver": "scheduler"}
+        roles = {"event": "conductor", "submit": "areas"}
+        roles |= dict.fromkeys(["deliver", "publish", "close"], "scheduler")
         return next((role for op, role in roles.items() if op in ops), "replica")
 
     def answered(self, op: str, since: float, until: float) -> list[Row]:
@@ -164,8 +165,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("records", type=Path)
     folders = sorted(it.parent for it in parser.parse_args().records.glob("*/calls.json"))
-    machines, opened = list(map(read, folders)), 0.0
+    machines = list(map(read, folders))
     every = [it for machine in machines for it in machine.calls if it.get("outcome") == "ok"]
+    opened = min(it["sent"] for it in every if it.get("op") == "withdraw")
     for cycle in sorted({it["cycle"] for it in every if it.get("op") == "publish"}):
         found = phases(machines, cycle, opened)
         print_cycle(machines, cycle, found)

@@ -41,4 +41,13 @@ A crowded client leaves a silent replica later: within 2.5 s and two gaps, or ab
 ## What is still open
 
 The start is no quicker. It is mostly handshakes, which no budget covers. Heartbeats are a floor that no client may go below.
-Whether 10,000 areas now get through three cycles on five replicas is a question for many machines.
+
+## The question for many machines
+
+One machine can't run 10,000 real areas beside replicas that have cores of their own, and its case ends where the real one didn't.
+
+- Do 10,000 small areas, which start together on five replicas of four cores, get through three cycles with a storm and a lost leader? Does every result come, and does each replica stay within 2.0 GB?
+- Does 0.6.0 jam on the same machines? Without that, a pass might only show faster machines.
+- If it holds, what breaks next?
+
+The cluster has the shape that showed the jam, since areas on fewer machines would starve and send fewer calls.

@@ -1,0 +1,299 @@
+#!/usr/bin/env python3
+"""One machine's part in a day of `national_day.py`. docs/internals/national.md has the recipe.
+
+    prepare         once, and copy RUN to every machine
+    start HOST      the replicas' hosts first, then `form`, then the others. Again after a crash
+    form            on one machine, which then conducts
+    conduct         closes the gates that wait, and switches the ties
+    await CYCLE S   returns S seconds after that cycle opened, to time a fault
+    read-back       on the conductor, once the last results are in, for `flexgate recheck`
+    collect HOST    puts the machine's calls, logs and history in RECORDS
+    stop            ends what `start` started
+
+Machines don't talk to each other: each learns from the registry when a cycle opened. It runs the
+`flexgate` on the PATH, which may be any release from 0.6.0, and needs only Python's own library.
+"""
+
+import argparse
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+import machine_record
+import spread_pool
+from many_machines import POOL, read_rows
+from national_day import PLAN
+
+Json = dict[str, Any]
+POOL_PORT, API_PORT = 7480, 7470
+# Feeders look rarely, since a storm comes long after its cycle has opened.
+FEEDER_LOOKS_S, CONDUCTOR_LOOKS_S = 3, 0.3
+PERIOD = timedelta(minutes=15)
+
+
+def unix(stamp: str) -> float:
+    return datetime.fromisoformat(stamp).timestamp()
+
+
+def sleep_until(at: float) -> None:
+    time.sleep(max(0, at - time.time()))
+
+
+def send(folder: Path, file: str, revision: int, content: bytes) -> None:
+    """A numbered document, which outlasts a power cut once it has its marker."""
+    name = file.replace(".", f"@{revision}.")
+    for path, data in (folder / name, content), (folder / f"{name}.ready", b""):
+        with path.open("wb", buffering=0) as written:
+            written.write(data)
+            os.fsync(written.fileno())
+
+
+class Day:
+    def __init__(self, args: argparse.Namespace) -> None:
+        self.args = args
+        self.fleet, self.run, self.records = args.fleet, args.run, args.records
+        self.plan = json.loads((self.fleet / PLAN).read_text())
+        self.hosts = {it["process"]: it["host"] for it in read_rows(self.fleet / "hosts.csv")}
+        self.admin = self.run / "cluster" / "admin"
+        self.records.mkdir(parents=True, exist_ok=True)
+
+    def spread(self, *words: str) -> list[str]:
+        replicas = sum(it.startswith("registry-") for it in self.hosts)
+        options = [f"--hosts={self.fleet}/hosts.csv", f"--out={self.run}", f"--replicas={replicas}"]
+        return ["flexgate", "spread", str(self.fleet), *options, "--patience=1800", *words]
+
+    def own(self, host: str) -> list[str]:
+        return [name for name, at in self.hosts.items() if at == host and name != "areas"]
+
+    def prepare(self) -> None:
+        subprocess.run(self.spread("prepare"), check=True)
+        config = (self.admin / "config.toml").read_text()
+        recorded = config + 'history = "../../history/drill.jsonl"\n'
+        (self.admin / "recorded.toml").write_text(recorded)
+        # An area may read only itself, so its view of the cycle costs the registry little.
+        area = min((self.fleet / "areas").iterdir()).name
+        (self.admin / "glance.toml").write_text(config.replace('"keys"', f'"../area-{area}/keys"'))
+        if self.plan["pool"]:
+            (self.run / POOL).mkdir()
+            machines = [f"{it}={it}:{POOL_PORT}" for it in self.plan["pool"]]
+            subprocess.run(["flexgate", "pool", "init", *machines], cwd=self.run / POOL, check=True)
+
+    def launch(self, name: str, command: list[str]) -> None:
+        """In the background, unless it still runs."""
+        pid = self.records / f"{name}.pid"
+        with suppress(OSError):
+            if Path(f"/proc/{pid.read_text()}/cmdline").read_bytes():
+                return
+        with (self.records / f"{name}.log").open("a") as log:
+            null = subprocess.DEVNULL
+            begun = subprocess.Popen(command, stdin=null, stdout=log, stderr=log, process_group=0)
+        pid.write_text(str(begun.pid))
+
+    def end(self, name: str) -> None:
+        pid = self.records / f"{name}.pid"
+        with suppress(OSError):
+            os.kill(int(pid.read_text()), signal.SIGTERM)
+            while Path(f"/proc/{pid.read_text()}/cmdline").read_bytes():
+                time.sleep(0.1)
+        pid.unlink(missing_ok=True)
+
+    def again(self, *words: str) -> list[str]:
+        folders = [f"--{it}={getattr(self, it)}" for it in ("fleet", "run", "records")]
+        return [sys.executable, "-u", __file__, *folders, *words]
+
+    def record(self) -> None:
+        sampler = [sys.executable, machine_record.__file__, "load", str(self.records)]
+        self.launch("load", sampler + [self.args.carrier] * bool(self.args.carrier))
+
+    def start(self, host: str) -> None:
+        self.record()
+        if host in self.plan["pool"]:
+            if not (self.records / "areas.log").exists():
+                spread_pool.place(self.fleet, self.run, host)
+            at = host if re.fullmatch(r"[\d.]+", host) else "0.0.0.0"
+            options = [f"--machine={host}", f"--listen={at}:{POOL_PORT}", f"--api={at}:{API_PORT}"]
+            self.launch("areas", ["flexgate", "areas", str(self.run / POOL), *options])
+            return
+        self.launch("spread", self.spread("run", host))
+        if not all(it.startswith("registry-") for it in self.own(host)):
+            self.launch("feed", self.again("feed", host))
+
+    def status(self, config: str) -> Json:
+        """Waits for an answer."""
+        command = ["flexgate", "status", "--json", f"--config={self.admin / config}.toml"]
+        while True:
+            said = subprocess.run(command, capture_output=True, check=False)
+            if said.returncode == 0:
+                return dict(json.loads(said.stdout))
+            print(f"{time.time():.1f} the registry doesn't answer")
+            time.sleep(1)
+
+    def cycles(self, looks_s: float) -> Iterator[tuple[Json, Json]]:
+        """Each cycle of the plan once it is open, with what is planned for it."""
+        last = 0
+        while (cycle := self.status("glance")["exchange"]["cycle"])["number"] <= len(
+            self.plan["cycles"]
+        ):
+            if cycle["number"] > last:
+                last = cycle["number"]
+                yield cycle, self.plan["cycles"][last - 1]
+            time.sleep(looks_s)
+
+    def await_storm(self, cycle: Json) -> int:
+        """Returns its documents' revision, which is the same on every machine and after a crash."""
+        sleep_until(at := unix(cycle["opened_at"]) + self.plan["storm_s"])
+        return int(at * 1e6)
+
+    def feed(self, host: str) -> None:
+        own = set(self.own(host))
+        schedulers = [self.run / "cluster" / it for it in own if it.startswith("scheduler-")]
+        for cycle, planned in self.cycles(FEEDER_LOOKS_S):
+            for folder in schedulers * (planned["kind"] == "clock"):
+                self.set_clock(host, folder / "config.toml")
+            if not planned["weather"]:
+                continue
+            revision = self.await_storm(cycle)
+            for area in own & planned["weather"].keys():
+                forecast = (self.fleet / planned["weather"][area]).read_bytes()
+                send(self.run / f"cluster/area-{area}/input", "profiles.csv", revision, forecast)
+            for folder in schedulers:
+                for name, content in self.market(folder, cycle).items():
+                    send(folder / "input", name, revision, content)
+        if schedulers:
+            self.end("spread")
+
+    def set_clock(self, host: str, config: Path) -> None:
+        if "[clock]" not in (text := config.read_text()):
+            self.end("spread")
+            config.write_text(f"{text}\n[clock]\ncycle_s = {self.plan['gate_s']}\n")
+            os.sync()
+            self.launch("spread", self.spread("run", host))
+
+    def market(self, scheduler: Path, cycle: Json) -> dict[str, bytes]:
+        """A forecast, orders, and readings of generators that have followed the last schedule."""
+        folder = self.fleet / "deliveries" / str(cycle["number"])
+        if not folder.exists():
+            return {}
+        files = {it: (folder / it).read_bytes() for it in ("profiles.csv", "orders.csv")}
+        last = datetime.fromisoformat(cycle["start"]) - PERIOD
+        with suppress(OSError):
+            rows = read_rows(scheduler / "outputs" / "generators.csv")
+            rows = [it for it in rows if int(it["cycle"]) == cycle["number"] - 1]
+            rows = [it for it in rows if unix(it["time"]) == last.timestamp()]
+            read = "".join(f"{it['time']},{it['generator']},{it['p_mw']}\n" for it in rows)
+            files |= {"meter.csv": f"time,generator,p_mw\n{read}".encode()} if rows else {}
+        return files
+
+    def administer(self, *words: str) -> None:
+        command = ["flexgate", "admin", *words, f"--config={self.admin}/recorded.toml"]
+        while subprocess.run(command, check=False, stdout=subprocess.DEVNULL).returncode:
+            time.sleep(1)
+
+    def note(self, weather: dict[str, str]) -> None:
+        with (self.run / "history" / "drill.jsonl").open("a", buffering=1) as history:
+            for area, file in weather.items():
+                call = {"call": f"event-{file}", "at_ns": time.time_ns()}
+                event = {"op": "event", "event": "weather", "target": area, "value": file}
+                print(json.dumps(call | event), file=history)
+                print(json.dumps(call | {"outcome": "ok"}), file=history)
+
+    def await_summaries(self, stormed: dict[str, str], since: float) -> None:
+        def is_ready(area: Json) -> bool:
+            is_new = area["area"] not in stormed or unix(area["changed_at"]) > since
+            return (is_new and area["waiting_since"] is None) or "uncertified" in str(area["basis"])
+
+        said = 0.0
+        while True:
+            areas = self.status("config")["exchange"]["areas"]
+            if not (left := [it["area"] for it in areas if not is_ready(it)]):
+                return
+            if time.time() > said + 5:
+                said, owed = time.time(), sum(it["results_owed"] for it in areas)
+                print(f"{said:.1f} awaits {len(left)} areas, as {left[0]}, and {owed} results")
+            time.sleep(min(2, CONDUCTOR_LOOKS_S + len(left) / 500))
+
+    def conduct(self) -> None:
+        apis = [f"http://{it}:{API_PORT}" for it in self.plan["pool"]]
+        pool = spread_pool.ControlSystem(self.fleet, self.run, apis)
+        if apis:
+            pool.begin()
+        for cycle, planned in self.cycles(CONDUCTOR_LOOKS_S):
+            print(f"{unix(cycle['opened_at']):.1f} cycle {cycle['number']} opened")
+            revision = self.await_storm(cycle) if planned["weather"] else 0
+            storm = [planned["weather"], revision]
+            threading.Thread(target=pool.storm, args=storm, daemon=True).start()
+            self.note(planned["weather"])
+            for count, (tie, feeder) in enumerate(planned["feeders"].items(), 1):
+                # Just after the cycle's first reading, as in a drill.
+                at = datetime.fromisoformat(cycle["start"]) + timedelta(milliseconds=count)
+                self.administer("set-feeder", tie, feeder, f"--at={at.isoformat()}")
+            if planned["kind"] != "clock":
+                self.await_summaries(planned["weather"], revision / 1e6)
+                print(f"{time.time():.1f} closes gate {cycle['number']}")
+                self.administer("close", str(cycle["number"]))
+        self.await_summaries({}, 0)
+        print(f"{time.time():.1f} the day is over")
+
+    def wait(self, number: int, seconds: float) -> None:
+        while (status := self.status("glance"))["exchange"]["cycle"]["number"] < number:
+            time.sleep(1)
+        opened = unix(status["exchange"]["cycle"]["opened_at"])
+        sleep_until(opened + seconds)
+        servers = f"replica {status['leader']} led, and {status['active_scheduler']} was active"
+        print(f"cycle {status['exchange']['cycle']['number']} opened at {opened:.1f}: {servers}")
+
+    def collect(self, host: str) -> None:
+        machine_record.calls(self.records, str(self.run / "history"))
+        with (self.records / "processes.log").open("wb") as joined:
+            for log in self.run.glob("cluster/*/log"):
+                named = f"{log.parent.name} ".encode()
+                joined.writelines(named + it for it in log.read_bytes().splitlines(keepends=True))
+        (self.records / "host").write_text(host)
+        tar = ["tar", "-C", self.run, "--zstd", "-cf", self.records / "history.tar.zst", "history"]
+        subprocess.run(tar, check=False)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    for folder in "--fleet", "--run", "--records":
+        parser.add_argument(folder, type=lambda it: Path(it).resolve(), required=True)
+    parser.add_argument("--carrier", help="a program that carries the traffic, such as a tunnel")
+    parser.add_argument("step", nargs="+")
+    day = Day(args := parser.parse_args())
+    match args.step:
+        case ["prepare"]:
+            day.prepare()
+        case ["start" | "feed" | "collect" as step, host]:
+            getattr(day, step)(host)
+        case ["form"]:
+            subprocess.run(day.spread("form"), check=True)
+            day.record()
+            day.launch("conduct", day.again("conduct"))
+        case ["conduct"]:
+            day.conduct()
+        case ["await", cycle, seconds]:
+            day.wait(int(cycle), float(seconds))
+        case ["read-back"]:
+            soon = datetime.now(UTC) + timedelta(seconds=5)
+            subprocess.run(day.spread("conduct", soon.isoformat()), check=True)
+        case ["stop"]:
+            for pid in sorted(day.records.glob("*.pid")):
+                day.end(pid.stem)
+        case _:
+            parser.error("there is no such step")
+
+
+if __name__ == "__main__":
+    main()
