@@ -11,6 +11,8 @@ import itertools
 import json
 import random
 import subprocess
+from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 from many_machines import (
@@ -25,6 +27,7 @@ from many_machines import (
     write_scaled,
 )
 from national_fleet import write_grid, write_rows
+from spread_pool import pooled
 
 PLAN = "plan.json"
 
@@ -96,16 +99,30 @@ def switchable(out: Path) -> dict[str, list[str]]:
     return {tie: it for tie, it in sorted(ends.items()) if hosts[it[0]] == hosts[it[1]] != POOL}
 
 
+def storms(out: Path) -> Iterator[dict[str, str]]:
+    """As many areas as a generated storm has, the whole pool among them, with their forecasts."""
+    rows = read_rows(out / STORMS)
+    files = defaultdict(list)
+    for row in filter(lambda it: it["event"] == "weather", rows):
+        files[row["target"]].append(row["value"])
+    forecasts = {area: itertools.cycle(own) for area, own in files.items()}
+    pool = [it for it in pooled(out) if it in files]
+    for is_storm, storm in itertools.groupby(rows, lambda it: it["event"] == "weather"):
+        if is_storm:
+            drawn = [it["target"] for it in storm]
+            areas = list(dict.fromkeys(pool + drawn))[: len(drawn)]
+            yield {area: next(forecasts[area]) for area in areas}
+
+
 def write_plan(args: argparse.Namespace) -> None:
-    day = itertools.groupby(read_rows(args.out / STORMS), lambda it: it["event"] == "weather")
-    storms = ({it["target"]: it["value"] for it in rows} for is_storm, rows in day if is_storm)
+    weathers = storms(args.out)
     ties, draw, cycles = switchable(args.out), random.Random(args.seed), []
     for kind in args.cycles:
         switched = draw.sample(list(ties), min(args.switches, len(ties)) * (kind != "calm"))
         for tie in switched:
             ties[tie].reverse()
         feeders = {tie: ties[tie][0] for tie in switched}
-        weather = {} if kind == "calm" else next(storms)
+        weather = {} if kind == "calm" else next(weathers)
         cycles.append({"kind": kind, "weather": weather, "feeders": feeders})
     plan = {name: getattr(args, name) for name in ("storm_s", "gate_s", "pool")}
     (args.out / PLAN).write_text(json.dumps(plan | {"cycles": cycles}))

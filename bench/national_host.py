@@ -36,8 +36,9 @@ from national_day import PLAN
 
 Json = dict[str, Any]
 POOL_PORT, API_PORT = 7480, 7470
-# Feeders look rarely, since a storm comes long after its cycle has opened.
-FEEDER_LOOKS_S, CONDUCTOR_LOOKS_S = 3, 0.3
+# A storm comes long after its cycle has opened, but a gate that waits is timed.
+LOOKS_S, LAST_LOOKS_S = 2, 0.3
+WITNESSES = 20
 PERIOD = timedelta(minutes=15)
 
 
@@ -138,16 +139,29 @@ class Day:
             print(f"{time.time():.1f} the registry doesn't answer")
             time.sleep(1)
 
-    def cycles(self, looks_s: float) -> Iterator[tuple[Json, Json]]:
-        """Each cycle of the plan once it is open, with what is planned for it."""
+    def cycles(self, areas: list[str]) -> Iterator[tuple[Json, Json]]:
+        """Each cycle of the plan once it is open, with what is planned for it.
+
+        `status` dials every replica, and is dear to a large one. So a machine with these `areas`
+        asks only once one of them has a result.
+        """
         last = 0
-        while (cycle := self.status("glance")["exchange"]["cycle"])["number"] <= len(
-            self.plan["cycles"]
-        ):
+        while True:
+            cycle = self.status("glance")["exchange"]["cycle"]
+            if cycle["number"] > len(self.plan["cycles"]):
+                return
             if cycle["number"] > last:
                 last = cycle["number"]
                 yield cycle, self.plan["cycles"][last - 1]
-            time.sleep(looks_s)
+            time.sleep(LOOKS_S)
+            while areas and max(map(self.last_result, areas[:WITNESSES])) < last:
+                time.sleep(LOOKS_S)
+
+    def last_result(self, area: str) -> int:
+        with suppress(OSError, ValueError, TypeError):
+            status = (self.run / f"cluster/area-{area}/state/status.json").read_text()
+            return int(json.loads(status)["result"]["cycle"])
+        return 0
 
     def await_storm(self, cycle: Json) -> int:
         """Returns its documents' revision, which is the same on every machine and after a crash."""
@@ -157,7 +171,7 @@ class Day:
     def feed(self, host: str) -> None:
         own = set(self.own(host))
         schedulers = [self.run / "cluster" / it for it in own if it.startswith("scheduler-")]
-        for cycle, planned in self.cycles(FEEDER_LOOKS_S):
+        for cycle, planned in self.cycles([] if schedulers else sorted(own)):
             for folder in schedulers * (planned["kind"] == "clock"):
                 self.set_clock(host, folder / "config.toml")
             if not planned["weather"]:
@@ -220,14 +234,14 @@ class Day:
             if time.time() > said + 5:
                 said, owed = time.time(), sum(it["results_owed"] for it in areas)
                 print(f"{said:.1f} awaits {len(left)} areas, as {left[0]}, and {owed} results")
-            time.sleep(min(2, CONDUCTOR_LOOKS_S + len(left) / 500))
+            time.sleep(min(2 * LOOKS_S, LAST_LOOKS_S + len(left) / 500))
 
     def conduct(self) -> None:
         apis = [f"http://{it}:{API_PORT}" for it in self.plan["pool"]]
         pool = spread_pool.ControlSystem(self.fleet, self.run, apis)
         if apis:
             pool.begin()
-        for cycle, planned in self.cycles(CONDUCTOR_LOOKS_S):
+        for cycle, planned in self.cycles([]):
             print(f"{unix(cycle['opened_at']):.1f} cycle {cycle['number']} opened")
             revision = self.await_storm(cycle) if planned["weather"] else 0
             storm = [planned["weather"], revision]
@@ -246,7 +260,7 @@ class Day:
 
     def wait(self, number: int, seconds: float) -> None:
         while (status := self.status("glance"))["exchange"]["cycle"]["number"] < number:
-            time.sleep(1)
+            time.sleep(LOOKS_S)
         opened = unix(status["exchange"]["cycle"]["opened_at"])
         sleep_until(opened + seconds)
         servers = f"replica {status['leader']} led, and {status['active_scheduler']} was active"

@@ -150,7 +150,7 @@ impl Ledger {
     }
 
     /// In order.
-    pub fn area_ids(&self) -> impl Iterator<Item = &String> {
+    pub fn area_ids(&self) -> impl ExactSizeIterator<Item = &String> {
         self.areas.keys()
     }
 

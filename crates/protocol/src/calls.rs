@@ -245,6 +245,9 @@ pub struct Health {
     pub cluster: String,
     /// Empty from 0.5.0 or earlier.
     pub release: String,
+    /// How far apart the caller's pings must be, for the fleet's size. It is 0 unless that is very large.
+    #[serde(skip)]
+    pub ping_gap_ms: u32,
 }
 
 impl Plan {

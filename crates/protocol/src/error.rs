@@ -7,6 +7,7 @@ use ledger::{Refusal, Rule};
 use crate::Identity;
 
 const OVER_LIMIT: &str = "is over its limit of calls";
+const STILL_RUNNING: &str = "has not ended";
 const TRY_AGAIN: &str = "; try again in ";
 const UNKNOWN_CALL: &str = "there is no such call";
 
@@ -49,6 +50,15 @@ impl Error {
 
     pub fn is_over_limit(&self) -> bool {
         matches!(self, Self::Unavailable(text) | Self::Unknown(text) if text.ends_with(OVER_LIMIT))
+    }
+
+    /// A replica's answer to a wait for a cycle's end that has run its time.
+    pub fn still_running(cycle: u64) -> Self {
+        Self::Unavailable(format!("cycle {cycle} {STILL_RUNNING}"))
+    }
+
+    pub fn is_still_running(&self) -> bool {
+        matches!(self, Self::Unavailable(text) if text.ends_with(STILL_RUNNING))
     }
 
     /// A replica's answer when it has no room for more of this `kind` of call.

@@ -284,7 +284,7 @@ structs! {
         id, serving, leader, term, last_log_index, committed_index, payloads_missing, members,
         schedulers, now, certificates_ending, payloads_lost, voters, stamps_ahead_s,
         time_is_doubtful, era, members_since, scheduler_alarms, horizon, store_alarms, cluster,
-        release
+        release, ping_gap_ms
     }
     ListReleases = ListReleasesRequest {}
     Releases = Releases { callers }

@@ -2,10 +2,15 @@
 //!
 //! A waiting call pings its replica. So a slow registry would get more calls, and stay slow after the cause
 //! had gone. A ping that was slow, and that no other replica beat, shows that there is nowhere better to go.
+//!
+//! That alone lets pings take all the spare room, and keeps a very large fleet's replicas at their limit.
+//! So those also ask for a least gap.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
+
+use crate::Health;
 
 /// A ping is slow if it takes this much longer than the quickest did.
 const SLOW: Duration = Duration::from_millis(150);
@@ -18,6 +23,8 @@ const LIFE: Duration = Duration::from_secs(20);
 pub struct Crowding {
     quickest: Option<Duration>,
     gap: Duration,
+    /// What a replica last asked for.
+    least_gap: Duration,
     /// When a ping was last sent or answered.
     last: Option<Instant>,
     /// When the last answer came that counted.
@@ -43,11 +50,15 @@ impl Crowding {
         (self.last, self.noted) = (Some(Instant::now()), Some(Instant::now()));
     }
 
-    /// The least time between two pings. It is zero unless the cluster is slow.
+    pub fn heed(&mut self, health: &Health) {
+        self.least_gap = Duration::from_millis(health.ping_gap_ms.into()).min(GAPS[1]);
+    }
+
+    /// The least time between two pings. It is zero unless the cluster is slow, or its fleet very large.
     pub fn gap(&self) -> Duration {
         match self.last.is_some_and(|it| it.elapsed() < LIFE) {
-            true => self.gap,
-            false => Duration::ZERO,
+            true => self.gap.max(self.least_gap),
+            false => self.least_gap,
         }
     }
 

@@ -181,7 +181,7 @@ impl Replicas {
         let attempts = async {
             let (mut failures, mut moves, mut warned) = (0, 0, Instant::now());
             loop {
-                let home = &self.home();
+                let (home, sent) = (&self.home(), Instant::now());
                 // The limit may cut this attempt short.
                 let before = std::mem::replace(&mut in_doubt, true);
                 let error = match self.attempt(home, method, body.clone(), moves).await {
@@ -200,6 +200,11 @@ impl Replicas {
                         continue;
                     }
                 };
+                // A wait that has run its time is no failure. To move would spread each area over all the replicas.
+                if error.is_still_running() && sent.elapsed() >= PING_POLL_AFTER {
+                    in_doubt = before;
+                    continue;
+                }
                 in_doubt = before || matches!(error, Error::Unknown(_));
                 if warned.elapsed() > WARN_EVERY {
                     tracing::warn!(method, "still trying: {error}");
@@ -233,6 +238,9 @@ impl Replicas {
     }
 
     fn note_beat(&self, address: &str, reply: Result<Health, Error>) {
+        if let Ok(health) = &reply {
+            self.crowding.lock().expect("no holder panics").heed(health);
+        }
         let beat = (reply.is_ok_and(|it| it.serving)).then(|| (address.into(), Instant::now()));
         *self.last_beat.lock().expect("no holder panics") = beat;
     }
@@ -370,7 +378,7 @@ impl Replicas {
         }
     }
 
-    /// How far apart its pings must be. It is zero unless the whole cluster is slow.
+    /// How far apart its pings must be. It is zero unless the whole cluster is slow, or its fleet very large.
     pub fn crowding(&self) -> Duration {
         self.crowding.lock().expect("no holder panics").gap()
     }
@@ -427,8 +435,12 @@ impl Replicas {
         loop {
             let sent = Instant::now();
             match timeout(limit, self.call_at(address, Ping {})).await {
-                Ok(Ok(Health { serving: true, .. })) => {
+                Ok(Ok(health)) if health.serving => {
                     self.note_success();
+                    self.crowding
+                        .lock()
+                        .expect("no holder panics")
+                        .heed(&health);
                     // One that queued behind a transfer says nothing of the cluster.
                     if !self.is_crossing(address, None) {
                         let ping = Some((Instant::now(), sent.elapsed()));

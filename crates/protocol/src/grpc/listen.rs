@@ -137,9 +137,10 @@ impl Port {
             .or_default()
             .clone();
         let _connection = quota.connection().context("too many connections")?;
-        let as_client = match caller.identity.role {
-            Role::Replica => None,
-            _ => Some(self.clients.enter(caller.identity.clone()).await),
+        // A scheduler has several connections, so it would be the first to lose its place.
+        let as_client = match is_urgent(&caller) {
+            true => None,
+            false => Some(self.clients.enter(caller.identity.clone()).await),
         };
         drop(as_stranger);
         let evicted = OptionFuture::from(as_client.as_ref().map(Place::evicted));
@@ -157,11 +158,7 @@ impl Port {
         caller: Arc<Caller>,
         quota: Quota,
     ) -> anyhow::Result<()> {
-        let is_urgent = matches!(
-            caller.identity.role,
-            Role::Replica | Role::Scheduler | Role::Admin
-        );
-        let runtime = self.urgent.as_ref().filter(|_| is_urgent);
+        let runtime = self.urgent.as_ref().filter(|_| is_urgent(&caller));
         runtime.map_or(Ok(()), |it| stream.get_ref().0.move_to(it))?;
         let talk = talk(stream, caller, self.handler.clone(), quota);
         let Some(runtime) = runtime else {
@@ -188,6 +185,14 @@ impl Port {
         _ = revoked.await;
         sleep(LAST_WORDS).await;
     }
+}
+
+/// These few keep the gate, and must not queue behind the fleet or give way to it.
+fn is_urgent(caller: &Caller) -> bool {
+    matches!(
+        caller.identity.role,
+        Role::Replica | Role::Scheduler | Role::Admin
+    )
 }
 
 async fn while_in<T>(place: &Place<IpAddr>, work: impl Future<Output = T>) -> anyhow::Result<T> {

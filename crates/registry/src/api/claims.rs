@@ -60,6 +60,7 @@ impl Visit<'_> {
             now: (self.replica.clock.own)(),
             era,
             members_since: since,
+            ping_gap_ms: self.ping_gap_ms(),
             ..Health::default()
         })
     }

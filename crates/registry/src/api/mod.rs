@@ -4,6 +4,7 @@
 mod access;
 mod budget;
 mod claims;
+mod crowd;
 mod discretion;
 mod inputs;
 mod lane;

@@ -51,6 +51,7 @@ impl Visit<'_> {
             scheduler_alarms: alarms.unwrap_or_default(),
             certificates_ending: ending.collect(),
             now,
+            ping_gap_ms: self.ping_gap_ms(),
             time_is_doubtful: self.replica.clock.is_doubtful(),
             stamps_ahead_s: self
                 .replica
@@ -126,7 +127,7 @@ impl Visit<'_> {
                 return Ok(());
             }
             if left == 0 || Instant::now() >= end {
-                return Err(Error::Unavailable(format!("cycle {cycle} has not ended")));
+                return Err(Error::still_running(cycle));
             }
         }
     }
