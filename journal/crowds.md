@@ -51,3 +51,5 @@ One machine can't run 10,000 real areas beside replicas that have cores of their
 - If it holds, what breaks next?
 
 The cluster has the shape that showed the jam, since areas on fewer machines would starve and send fewer calls.
+
+The first run left the same question for a second, on a build whose areas leave their pings out: which calls are left, and does it get through?
