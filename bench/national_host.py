@@ -216,7 +216,7 @@ class Day:
     def note(self, weather: dict[str, str]) -> None:
         with (self.run / "history" / "drill.jsonl").open("a", buffering=1) as history:
             for area, file in weather.items():
-                call = {"call": f"event-{file}", "at_ns": time.time_ns()}
+                call = {"call": f"event-{area}-{time.time_ns()}", "at_ns": time.time_ns()}
                 event = {"op": "event", "event": "weather", "target": area, "value": file}
                 print(json.dumps(call | event), file=history)
                 print(json.dumps(call | {"outcome": "ok"}), file=history)

@@ -158,7 +158,8 @@ class ControlSystem:
                 with suppress(OSError, HTTPException):
                     asked = f"{next(doors)}/areas/{area}/schedule"
                     head = call(self.run, asked, None, SILENCE_S).read(HEAD_BYTES).decode()
-                    start, p, q = re.findall(SCHEDULE_HEAD, head)[0]
+                    # Unscheduled outputs have no setpoint, and the next event may.
+                    start, p, q = [*re.findall(SCHEDULE_HEAD, head), ("~", 0, 0)][0]
                     if start > outputs[0]["time"]:
                         break
                     if start == outputs[0]["time"] > site.followed:
