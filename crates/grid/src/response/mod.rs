@@ -9,6 +9,8 @@ mod rule;
 mod uncut;
 
 use crate::{Complex, Period};
+#[cfg(feature = "testing")]
+pub(crate) use placing::JUST_ABOVE;
 pub(crate) use placing::{STUB_NAME, measure_feedback, place, split_droops};
 pub(crate) use responder::Responder;
 pub use rule::Rule;

@@ -117,10 +117,12 @@ fn hand_over(
     }
 }
 
+/// Where droops are split, in per unit.
+pub(crate) const JUST_ABOVE: f64 = 1.0001;
+
 /// A proof by comparison networks counts the whole drop of a ramp whose foot isn't above 1 pu, whatever the
 /// voltage. So a droop through 1 pu becomes two ramps on the same line.
 pub(crate) fn split_droops(responders: &mut [Responder]) {
-    const JUST_ABOVE: f64 = 1.0001;
     let curves = responders.iter_mut().flat_map(|it| &mut it.rule.q_of_u);
     curves.for_each(|it| it.split_at(JUST_ABOVE));
 }

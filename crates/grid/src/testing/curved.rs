@@ -106,3 +106,12 @@ pub fn curved_busbars(random: &mut impl Rng) -> AreaFiles {
         profiles: "time,load,sun\n2027-06-01T00:00:00Z,1,1\n".into(),
     }
 }
+
+/// Makes a day as 0.6.0 stored it, with no droop split.
+pub fn join_droops(day: &mut crate::Day) {
+    for curve in day.responders.iter_mut().flat_map(|it| &mut it.rule.q_of_u) {
+        let mut points = curve.points().to_vec();
+        points.retain(|it| it[0] != crate::response::JUST_ABOVE);
+        *curve = crate::Curve::new(points).expect("it was a curve before");
+    }
+}

@@ -9,7 +9,7 @@ mod random;
 mod regulated;
 mod responding;
 
-pub use curved::{curved_area, curved_busbars, curved_regulators, curved_rings};
+pub use curved::{curved_area, curved_busbars, curved_regulators, curved_rings, join_droops};
 pub use mutate::mutations;
 pub use newton::{Solution, newton};
 pub use random::{random_area, random_day};

@@ -96,8 +96,22 @@ fn each_witness_makes_the_exchange_on_record() {
 /// Evidence stores guides, so these lines are part of its format. Once that is released, a new rule needs a new format.
 #[test]
 fn the_lines_that_some_guides_stand_for_never_change() {
+    assert_eq!(
+        digest_of_lines(|_| ()),
+        "d7f9708fa9bada185c1fa6010108f40f26795e3ce28a58feb4fb6cc4b40996b9"
+    );
+    assert_eq!(
+        digest_of_lines(grid::testing::join_droops),
+        "bf8fe03d82ff5cadf14f697a743fcb71794bb722f6cf52ff1495f37ea6128d2c",
+        "these are 0.6.0's days"
+    );
+}
+
+fn digest_of_lines(change: fn(&mut grid::Day)) -> String {
     let mut text = String::new();
-    for case in cases(false).filter(|it| it.seed % SEEDS < 20) {
+    for mut case in cases(false).filter(|it| it.seed % SEEDS < 20) {
+        change(&mut case.day);
+        case.period = case.day.period(0);
         let patch = |(fit, slices)| Patch {
             points: Vec::new(),
             guides: vec![pulled(1, 0.0), pulled(2, 0.25), pulled(3, 0.5)],
@@ -114,10 +128,7 @@ fn the_lines_that_some_guides_stand_for_never_change() {
         let claim = plan.claim((&case.day, &case.period), (WITNESSES, &mut case.reader()));
         text += &format!("{:?}", claim.unwrap());
     }
-    assert_eq!(
-        summary::Digest::of(text.as_bytes()).to_string(),
-        "d7f9708fa9bada185c1fa6010108f40f26795e3ce28a58feb4fb6cc4b40996b9"
-    );
+    summary::Digest::of(text.as_bytes()).to_string()
 }
 
 /// The verifier gets its lines from a fresh prover.
