@@ -48,9 +48,15 @@ impl Prover {
                     let step =
                         |part: usize, lane: usize| (sent[part].0[lane] - last[part].0[lane]).abs();
                     moved = std::array::from_fn(|lane| step(0, lane) + step(1, lane));
-                    if moved.iter().all(|&it| it <= SETTLED * size) {
+                    if moved.iter().any(|&it| it > SETTLED * size) {
+                        continue;
+                    }
+                    // Two steps short of a knee give the same Q, though the second may take a voltage past it.
+                    let lags = flow.lag(scene).0;
+                    if (lags.iter()).all(|&it| f64::from(it) <= FLOW_ERROR[1] * f64::from(size)) {
                         break;
                     }
+                    moved = lags;
                 }
                 let knees = knees(scene, &flow.rows, &self.columns);
                 let crossed = crossed(scene, &flow.rows);

@@ -5,6 +5,7 @@ mod meshed;
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
 use super::Scene;
+use super::given::Ramp;
 use super::span::{Span, Spans, at_least, within};
 use crate::exact::fused;
 use meshed::Meshed;
@@ -96,6 +97,20 @@ impl Flow {
         })
     }
 
+    /// What the curves' Q has changed by with the last step's voltages, which that step's own answer lacks.
+    pub fn lag(&self, scene: Scene) -> F32s {
+        dispatch!(simd => {
+            let mut sum = F32::splat(simd, 0.0);
+            for (fixed, state) in scene.fixed.iter().zip(&self.rows) {
+                if !fixed.ramps.is_empty() {
+                    let ramps = &scene.given.ramps[fixed.ramps.clone()];
+                    sum += ramped(ramps, state.w.load(simd)) - state.last[1].load(simd);
+                }
+            }
+            sum.abs().into()
+        })
+    }
+
     #[inline(always)]
     fn up<S: Simd>(&mut self, simd: S, scene: Scene) {
         let zero = F32::splat(simd, 0.0);
@@ -117,11 +132,7 @@ impl Flow {
             }
             let (mut curves, mut constant, mut slope) = (zero, zero, zero);
             if !fixed.ramps.is_empty() {
-                let v = w.sqrt();
-                for ramp in &scene.given.ramps[fixed.ramps.clone()] {
-                    let share = (v - ramp.in_voltage[0]) * ramp.in_voltage[1];
-                    curves = fused(share.max(0.0).min(1.0), -ramp.drop, curves);
-                }
+                curves = ramped(&scene.given.ramps[fixed.ramps.clone()], w);
                 let moved = w - state.last[0].load(simd);
                 let chord = ((curves - state.last[1].load(simd)) / moved).min(0.0);
                 slope = (moved.abs().simd_gt(LEAST_STEP)).select(chord, state.last[2].load(simd));
@@ -220,4 +231,15 @@ impl Flow {
         self.sums.iter_mut().for_each(|it| it.curves = F32s::ZERO);
         [sent[0], (sent[1].load(simd) + curves.load(simd)).into()]
     }
+}
+
+/// The Q of a bus's ramps.
+#[inline(always)]
+fn ramped<S: Simd>(ramps: &[Ramp], w: F32<S>) -> F32<S> {
+    let (v, mut curves) = (w.sqrt(), F32::splat(w.simd, 0.0));
+    for ramp in ramps {
+        let share = (v - ramp.in_voltage[0]) * ramp.in_voltage[1];
+        curves = fused(share.max(0.0).min(1.0), -ramp.drop, curves);
+    }
+    curves
 }
