@@ -200,10 +200,13 @@ impl<S: Simd> Flow<S> {
         let shortfall = self.shortfall * scale;
         // A shortfall only relieves a branch that can't be loaded by drawing power.
         let loading = (self.drawn * scale + shortfall - 1.0).max(0.0);
-        // Likewise a surplus counts only where the branch can be loaded by giving power.
-        let surplus = self.surplus * scale;
-        let exporting = (self.given * scale + surplus - 1.0).max(0.0);
-        self.error * scale + loading.min(shortfall).max(exporting.min(surplus))
+        // A surplus counts only where the branch can be loaded by giving power. It does in full, since fixed plants can't give way.
+        let (surplus, error) = (self.surplus * scale, self.error * scale);
+        let is_loaded = (self.given * scale + surplus + error).simd_gt(1.0);
+        error
+            + loading
+                .min(shortfall)
+                .max(is_loaded.select(surplus, F32::splat(surplus.simd, 0.0)))
     }
 
     /// From a mesh's [`Piece::bounds`] on each part.

@@ -14,6 +14,7 @@ use crate::across::{Across, Traced};
 use crate::baseline::{self, Baseline};
 use crate::centres::{Known, VOUCHED_SLACK};
 use crate::classes::Fleet;
+use crate::last_resort::or_refusal;
 use crate::model::Model;
 use crate::progress::Meter;
 pub use dispatcher::Reserves;
@@ -22,6 +23,8 @@ pub use dispatcher::Reserves;
 pub const SURE_SLACK: f64 = 0.1;
 /// The estimate is raised by each of these in turn, in the periods for which it was too low.
 const RAISES: [f32; 3] = [1.3, 1.7, 2.5];
+/// It is lowered by each of these where it leaves no centre. Too high an estimate at one limit pushes a centre past another.
+const LOWERINGS: [f32; 2] = [0.85, 0.7];
 /// It is lowered by this where it leaves no room though the prover finds some.
 const LOWERED: f32 = 0.7;
 
@@ -35,7 +38,8 @@ pub fn baseline(
 ) -> Result<Baseline, Error> {
     let find =
         |model: &Model| baseline::find(checker, &mut Across::new(model, meter), fleet, known);
-    let (mut baseline, mut prover) = (find(model)?, Prover::new(checker.model()));
+    let mut baseline = find(model).or_else(|refusal| lowered(checker, model, refusal, find))?;
+    let mut prover = Prover::new(checker.model());
     for raise in RAISES {
         let mut short = Vec::from_iter(0..checker.day().periods);
         short.retain(|&period| !is_known(known, period, &baseline.outputs));
@@ -52,6 +56,28 @@ pub fn baseline(
         }
     }
     Ok(baseline)
+}
+
+/// What `find` gives with less than the estimate, in the periods that are refused only for that.
+fn lowered(
+    checker: &Checker,
+    model: &mut Model,
+    refusal: Error,
+    find: impl Fn(&Model) -> Result<Baseline, Error>,
+) -> Result<Baseline, Error> {
+    let mut found = Err(refusal.clone());
+    for share in LOWERINGS {
+        if let Err(Error::Infeasible {
+            periods,
+            is_for_error: true,
+            ..
+        }) = &found
+        {
+            model.leave(checker, &periods.all, share);
+            found = find(model);
+        }
+    }
+    or_refusal(found, refusal)
 }
 
 /// Whether an earlier run has proved a period round its centres, with the stores on these `outputs`.
