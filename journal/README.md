@@ -44,6 +44,7 @@ The [docs](../README.md) describe the present.
 | | [comparison-proof-review](comparison-proof-review.md) | A second reading of the proof by comparison networks, with its counter-examples |
 | | [comparison](comparison.md) | Proving radial networks with curves by comparison networks |
 | | [comparison-prover](comparison-prover.md) | That prover's choices, and its speed |
+| | [curves-swing](curves-swing.md) | The tolerance of an area whose curves nothing makes up for |
 | | [comparison-in-rings](comparison-in-rings.md) | The same proof in closed rings |
 | | [comparison-verifier](comparison-verifier.md) | How the verifier confirms it |
 | | [proof-speed](proof-speed.md) | The proof's time with forecast errors, and why low-voltage grids weren't reduced |

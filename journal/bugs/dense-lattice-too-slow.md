@@ -10,5 +10,7 @@ State: open. Rank 2.
   Two coarse ones took 33 and 38. That is within a cycle, but late for input that comes just before a gate. A larger lattice is refused as it is read.
 - **Tried:** A refusal by size. No limit will do, since 0.4.0 certifies the lattice of 2,405 loops in 80 CPU s, well within a cycle. We then drilled that lattice, on a machine with three times too much load.
   Its first full summary came after six minutes. New weather 60 s before a gate left it on its fallback for that cycle, and every promise held. So its results are true, but late, and only speed can mend that.
+  Fewer witnesses don't help. At 2,039 loops, 32 periods took 39, 36 and 36 CPU s at a `--tolerance` of 0.008, 0.03 and 0.1, in one run each.
+  Nor would one faster kernel. In eight periods, the tracer's factoring has 25% of the time, the outer bound about 18%, and the prover's junctions 21%.
 - **Test:** `dense_streets.rs` in the summariser has a safe set at 1,521 loops, that refusal, and an expected failure: four times the buses take eleven times the counted work.
   `bench/other_grids.py OUT --kinds lattice --least 2000 --areas 8` writes the areas above.

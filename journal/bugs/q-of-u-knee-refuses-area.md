@@ -1,6 +1,6 @@
 # q-of-u-knee-refuses-area
 
-State: open. Rank 2.
+State: fixed. Rank 2.
 
 - **Found by:** a model tester, on 0.4.0.
 - **How it showed:** An area with a Q(U) plant gets no summary, though a power flow finds it feasible.
@@ -10,4 +10,5 @@ State: open. Rank 2.
   In a street grid, or with a P(U) curve, the error is still a disc, where the gap is all in Q.
 - **Cost:** See [appeals](../appeals.md#what-it-costs).
 - **Test:** `a_knee_near_an_end_of_the_band_leaves_a_set_that_is_made_at_every_voltage`. The script's 0.3 Mvar was refused without the fix. It now has 0.2, which the last resort alone refused.
-- **Still open:** A street grid, or an area with P(U), is refused as before. `tests/bugs/certify/q-of-u-knee-refuses-area.py --p-of-u` shows that, as an expected failure.
+- **The rest:** A street grid, or an area with P(U), now [declares a tolerance](../curves-swing.md) in place of its refusal. That covers the proof's own error, so it is needless, and `needless-tolerance` says so.
+  `tests/bugs/certify/q-of-u-knee-refuses-area.py --p-of-u` failed without that.

@@ -46,6 +46,7 @@ mod run;
 mod sketch;
 mod strain;
 mod thin;
+mod tolerant;
 mod walk;
 
 use certificate::{Certified, Spool};
