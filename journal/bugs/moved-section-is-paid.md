@@ -7,5 +7,5 @@ State: fixed. Rank 2.
 - **Cause:** A statement compares the meter with the plan at the gate, which has the section on its old side.
 - **Fix:** Each report of a switch adds a record to the scheduled periods whose share of the section it changes, and the statement adds that to the plan. Only commands that are new in this release do so, so no earlier statement changes.
 - **Rejected:** Leaving such a period unpaid, since an area that held its setpoint through the switch has delivered.
-- **Cost:** A new command and a new kind of record. The section counts at its last declared figure, which a switch that is reported hours late may no longer suit.
+- **Cost:** A new command and a new kind of record. The first fix [used a later period's figure](tie-there-and-back-shifts-plan.md).
 - **Test:** `tests/bugs/payments/moved-section-is-paid.py`, also with `--halfway`.

@@ -142,6 +142,7 @@ pub struct Ledger {
     ties_added: BTreeMap<String, jiff::Timestamp>,
     /// The areas whose certificates were all revoked after they were retired. Any newer one is a buyer's.
     keyless: BTreeSet<String>,
+    gate_sections: accounts::GateSections,
 }
 
 impl Ledger {
@@ -230,9 +231,9 @@ impl Ledger {
             Command::SetAlarms(set) => self.set_alarms(set, step),
             Command::Report(report) => self.report(report, step),
             Command::Delay(delay) => self.delay(delay, step),
-            Command::Close(close, delay_s) => {
-                self.close_with_drifts((close, delay_s), Self::possible_drift_mva, step)
-            }
+            Command::Close(close, delay_s) => self
+                .close_with_drifts((close, delay_s), Self::possible_drift_mva, step)
+                .inspect(|_| self.keep_gate_sections()),
             Command::Refreeze(order) => self.refreeze_for_lull(order, step),
             Command::Deliver(deliver) => self.deliver(deliver, step),
             Command::Publish(publish, mut particulars, pieces) => {

@@ -24,6 +24,7 @@ use gaps::Gaps;
 pub(crate) use meters::Meters;
 pub use meters::{AddReadings, FiledRows, Metered};
 use misses::Misses;
+pub(crate) use moves::GateSections;
 pub use moves::Moved;
 use rows::before;
 pub use rows::{Mean, MeterReading, Rank, mark_whole_periods, period_of, samples_under};

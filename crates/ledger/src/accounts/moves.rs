@@ -1,6 +1,8 @@
 //! A section that a tie moves after the gate shows at the meter, though no device has done anything. So it moves
 //! the plan too, and only what the devices add to that is paid.
 
+use std::collections::BTreeMap;
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use summary::PERIOD;
@@ -14,6 +16,18 @@ pub struct Moved {
     pub cycle: u64,
     pub area: String,
     pub exchange: [f64; 2],
+}
+
+/// By cycle, tie and area, the section's load in that cycle's first period. Later figures are of later periods.
+pub(crate) type GateSections = BTreeMap<u64, BTreeMap<(String, String), Section>>;
+
+/// For older cycles, only the sections that have moved are kept. A week of all would be most of a large ledger.
+const CYCLES_KEPT_WHOLE: u64 = 8;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Section {
+    load: [f64; 2],
+    has_moved: bool,
 }
 
 impl Tie {
@@ -35,6 +49,25 @@ impl Tie {
 }
 
 impl Ledger {
+    pub(crate) fn keep_gate_sections(&mut self) {
+        let Some(cycle) = self.frozen.as_ref().map(|it| it.cycle.number) else {
+            return;
+        };
+        let ends = (self.ties.iter().filter(|_| self.settings.live))
+            .flat_map(|(id, tie)| [(id, &tie.feeder), (id, &tie.neighbour)]);
+        let loads = ends.filter_map(|(id, area)| {
+            let (load, has_moved) = (self.section_load(area, id)?, false);
+            Some(((id.clone(), area.clone()), Section { load, has_moved }))
+        });
+        let loads = loads.collect();
+        self.gate_sections.entry(cycle).or_insert(loads);
+        let oldest = cycle.saturating_sub(self.accounts.starts.len() as u64);
+        self.gate_sections.retain(|&of, sections| {
+            sections.retain(|_, it| it.has_moved || of + CYCLES_KEPT_WHOLE > cycle);
+            of >= oldest && (of == cycle || !sections.is_empty())
+        });
+    }
+
     /// Makes a `switch` of that tie, and books what it changes in the periods of cycles that have ended.
     pub(crate) fn booking_moves(
         &mut self,
@@ -52,15 +85,24 @@ impl Ledger {
                 continue;
             };
             let ended = (1..step.cycle).rev().zip(self.accounts.starts.iter().rev());
-            let moves = ended.filter_map(|(cycle, &start)| {
-                let share = tie.share_fed(area, start)? - before.share_fed(area, start)?;
-                (share.abs() > 1e-9).then(|| Moved {
+            for (cycle, &start) in ended {
+                let shares = tie
+                    .share_fed(area, start)
+                    .zip(before.share_fed(area, start));
+                let Some(share) = shares.map(|it| it.0 - it.1).filter(|it| it.abs() > 1e-9) else {
+                    continue;
+                };
+                // One that the gate didn't know is kept too, so that a move and its undoing cancel.
+                let sections = self.gate_sections.entry(cycle).or_default();
+                let (key, has_moved) = ((id.clone(), area.clone()), true);
+                let load = sections.get(&key).map_or(load, |it| it.load);
+                sections.insert(key, Section { load, has_moved });
+                step.records.push(Record::Moved(Moved {
                     cycle,
                     area: area.clone(),
                     exchange: load.map(|it| it * share),
-                })
-            });
-            step.records.extend(moves.map(Record::Moved));
+                }));
+            }
         }
         Ok(reply)
     }
