@@ -103,6 +103,7 @@ The [docs](../README.md) describe the present.
 | | [levelling](levelling.md) | A levelling that nobody follows |
 | | [proofs-after-a-restart](proofs-after-a-restart.md) | Proofs that outlast a restart |
 | | [quick-verification](quick-verification.md) | Verifying only what has changed |
+| | [hung-disks](hung-disks.md) | Each role with each of its disks hung |
 | | [bounded-verification](bounded-verification.md) | How long a verification may search, and when it has failed |
 | | [around-the-summary](around-the-summary.md) | A calm cycle, around the summary |
 | | [area-profile](area-profile.md) | Where an area's time goes, and what follows a storm |

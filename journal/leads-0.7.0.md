@@ -25,7 +25,7 @@ All those whose accounts say "No release has it", and the pacing of edited sched
 | Lists | `ties.csv` ignores its lot's fate. With over 16 refused `ties.csv`, the oldest one's tie may be forgotten |
 | | An area has no alarm for a list that went ahead of a refused network |
 | Copies | Removing a tie from a pair's configs in turns blocks the handover. If only a pool's standby accepts a new certificate, and is replaced before `revoke --keep`, the area stays down |
-| | No role has been run with each of its disks hung in turn. A standby whose `state` hung once gained 0.7 threads a second. An area that is revoked while a write of its outputs hangs can't end, so a pool's stream keeps its rows |
+| | A file server that is lost between an area's read of a proof and of its pages may hold up that result. A process can't start while its disk hangs |
 | Registry | A crowded client may take 10 s to leave a hung replica. Retries at a full disk use up an area's allowance |
 | | Areas may drop the running period's lawful schedule at `confirm-leap` |
 | | A new tie stays disputed though the neighbours' old reports agree with the administrator |

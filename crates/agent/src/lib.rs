@@ -100,7 +100,7 @@ async fn run_session<S: Site>(
         area,
         client,
         session,
-        store: Store(disk),
+        store: Store::new(disk),
         site,
         coarse,
         may_have_kept,

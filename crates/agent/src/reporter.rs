@@ -14,7 +14,7 @@ use protocol::calls::Span;
 use summary::{Basis, Costs, Delivery, Header, Schedule};
 use tokio::time::{Instant, timeout};
 
-use super::{Agent, Pass, RETRY, Rejection, Setting, Site, persist, survive};
+use super::{Agent, HUNG_AFTER, Pass, RETRY, Rejection, Setting, Site, persist, survive};
 
 /// How long a result waits for the ties to stand still.
 const SWITCHING: Duration = Duration::from_secs(5);
@@ -216,7 +216,9 @@ impl<S: Site> Agent<'_, S> {
         let private = match delivery.part.basis {
             Basis::Fallback(_) => None,
             Basis::Summary { digest, .. } => {
-                let proof = self.store.proof(delivery.header.cycle, digest).await;
+                let proof = self.store.proof(delivery.header.cycle, digest);
+                let hung = |_| Rejection::unverifiable("the disk with its proof doesn't answer");
+                let proof = timeout(HUNG_AFTER, proof).await.map_err(hung)?;
                 Some(proof.ok_or_else(|| Rejection::unverifiable("its private files are lost"))?)
             }
         };

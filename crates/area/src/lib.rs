@@ -146,7 +146,7 @@ async fn serve_as(
         });
     }
     RealDisk::open(&outputs)?;
-    let (disk, share) = (around.disk.clone(), OutputsLock::take(&outputs)?);
+    let (disk, share) = (around.disk.clone(), Arc::new(OutputsLock::take(&outputs)?));
     let kept = Kept::open(
         Arc::new(RealDisk::open(&config.folder)?),
         station::inputs::RULES,
@@ -227,7 +227,9 @@ async fn serve_as(
     let stopped = AssertUnwindSafe(work).catch_unwind().await;
     let stopped = stopped.unwrap_or_else(|_| Err(anyhow!("one of its tasks has crashed")));
     if let Err(cause) = &stopped {
-        station.stop(&share, &format!("{cause:#}"));
+        station
+            .stop_and_tell(share.clone(), format!("{cause:#}"))
+            .await;
         if config.listen.is_some() {
             tokio::time::sleep(LAST_EVENTS).await;
         }

@@ -12,6 +12,8 @@ use crate::turns::Slot;
 /// How much of the heap is put on huge pages. Until it is used, it takes no memory.
 const HUGE_HEAP_BYTES: usize = 256 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Summaries leave less than this unused there, and are faster for keeping it.
+const SPARE_AT_END_BYTES: usize = 128 << 20;
 /// Each of glibc's arenas keeps its own peak, but too many threads on one wait for its lock.
 const THREADS_PER_ARENA: usize = 4;
 
@@ -59,6 +61,33 @@ pub fn release_heap(spare_bytes: usize) {
             IS_RELEASED.store(true, Relaxed);
         }
     }
+    release_heap_end();
+}
+
+/// The same for the free room at the heap's end, if a burst of deliveries has used much of that.
+#[allow(unsafe_code)]
+fn release_heap_end() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: `mallinfo2` takes no pointer. The advice covers only whole pages of `room`, which nothing reads.
+    unsafe {
+        let (heap, mut room) = (libc::mallinfo2(), Vec::<u8>::new());
+        let is_spare = resident_bytes().is_some_and(|it| it > heap.uordblks + SPARE_AT_END_BYTES);
+        // Only a block of its own is safe from other threads' allocations.
+        let bytes =
+            heap.keepcost.saturating_sub(HUGE_PAGE_BYTES) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        let is_prepared = !HUGE_HEAP.load(Relaxed).is_null();
+        if is_prepared && is_spare && bytes > 0 && room.try_reserve_exact(bytes).is_ok() {
+            let start = (room.as_mut_ptr()).map_addr(|at| at.next_multiple_of(HUGE_PAGE_BYTES));
+            libc::madvise(start.cast(), bytes - HUGE_PAGE_BYTES, libc::MADV_DONTNEED);
+        }
+    }
+}
+
+/// The memory that it has to itself.
+fn resident_bytes() -> Option<usize> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|it| it.strip_prefix("RssAnon:"))?;
+    Some(line.split_whitespace().next()?.parse::<usize>().ok()? << 10)
 }
 
 /// Puts it back on huge pages after that, which a summary is a twentieth faster on. Kernels before 6.1 can't.

@@ -11,6 +11,7 @@ use axum::Router;
 use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{get, post};
+use disk::Lanes;
 use pool::http::{Failure, decode, encode};
 use pool::routes;
 use protocol::Client;
@@ -133,10 +134,11 @@ async fn gateway(State(own): Shared, request: Bytes) -> Bytes {
 }
 
 async fn model(State(own): Shared) -> Result<Bytes, Failure> {
+    static READS: Lanes = Lanes::new(4);
     let folder = own.config.folder.clone();
-    let files = spawn_blocking(move || station::inputs::read_files(&folder));
+    let files = READS.run(move || station::inputs::read_files(&folder));
     let model = routes::Model {
-        files: files.await??,
+        files: files.await?,
         ties: own.config.ties.clone(),
     };
     Ok(serde_json::to_vec(&model)?.into())

@@ -6,6 +6,7 @@
 
 mod claim;
 mod format;
+mod lanes;
 mod log;
 mod real;
 mod simulated;
@@ -20,6 +21,7 @@ use futures::future::BoxFuture;
 
 pub use claim::{Claim, is_same_folder, mark, owner_of};
 pub use format::Format;
+pub use lanes::Lanes;
 pub use log::Log;
 pub use real::RealDisk;
 pub use simulated::SimulatedDisk;

@@ -11,7 +11,7 @@ use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::{self, Request, State};
 use axum::http::StatusCode;
-use axum::http::header::AUTHORIZATION;
+use axum::http::header::{AUTHORIZATION, CONTENT_RANGE};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::put;
@@ -84,11 +84,30 @@ pub async fn serve(
     match protocol::web::serve(listener, guard(router, token)).await {}
 }
 
-/// Refuses every request to these routes that lacks the token.
+/// Refuses every request to these routes that lacks the token, or has only part of a file.
 pub fn guard(routes: Router, token: &str) -> Router {
     // Comparing hashes takes the same time however much of a guess is right.
     let expected = blake3::hash(format!("Bearer {token}").as_bytes());
+    let routes = routes.route_layer(middleware::from_fn(refuse_parts));
     routes.route_layer(middleware::from_fn_with_state(expected, authorise))
+}
+
+/// Part of a list may be a valid list, and would pass for the whole.
+async fn refuse_parts(
+    request: Request,
+    next: Next,
+) -> Result<Response, (StatusCode, &'static str)> {
+    // Some clients state the range of a whole file too.
+    let length = request.body().size_hint().exact().filter(|it| *it > 0);
+    let whole = length.map(|it| format!("bytes 0-{}/{it}", it - 1));
+    let range = request.headers().get(CONTENT_RANGE);
+    if range.is_some_and(|it| whole.is_none_or(|whole| *it != whole)) {
+        return Err((
+            StatusCode::BAD_REQUEST,
+            "send the whole file in one request, with no Content-Range\n",
+        ));
+    }
+    Ok(next.run(request).await)
 }
 
 async fn authorise(

@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use disk::Lanes;
 use pool::{Peers, View};
 use protocol::Transport;
 use protocol::pair::Link;
 use serde::de::DeserializeOwned;
 use station::telecontrol::{Request, local_address};
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 /// An area has two, and while it moves, one that joins and one that leaves.
@@ -22,8 +22,7 @@ pub enum Route {
     /// By the area's own key. The first copy is this machine's.
     Fixed {
         link: Link,
-        /// It is locked while it is looked up, so a disk that hangs holds one thread, and not the gateway's own.
-        state: Arc<tokio::sync::Mutex<PathBuf>>,
+        own: Box<OwnCopy>,
         peers: Vec<String>,
     },
     /// By the pool's key. Each place is for one machine that has a copy, for as long as it does.
@@ -35,6 +34,30 @@ pub enum Route {
     },
 }
 
+/// How long a call waits to learn whether the copy on this machine has moved.
+const LOOKING_UP: Duration = Duration::from_millis(100);
+
+/// The copy on this machine, whose address follows from where its state folder really is.
+pub struct OwnCopy {
+    state: PathBuf,
+    lane: Lanes,
+    last: Mutex<Option<String>>,
+}
+
+impl OwnCopy {
+    /// An area whose disk hangs must still hear of a trip.
+    async fn address(&self) -> std::io::Result<String> {
+        let (state, last) = (self.state.clone(), lock(&self.last).clone());
+        let look_up = self.lane.run(move || local_address(&state));
+        let found = match last {
+            Some(last) => timeout(LOOKING_UP, look_up).await.unwrap_or(Ok(last))?,
+            None => look_up.await?,
+        };
+        *lock(&self.last) = Some(found.clone());
+        Ok(found)
+    }
+}
+
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder panics")
 }
@@ -43,7 +66,11 @@ impl Route {
     pub fn new(site: &station::Config, peers: Vec<String>) -> Result<Self> {
         Ok(Self::Fixed {
             link: Link::new(&site.registry)?,
-            state: Arc::new(site.state.clone().into()),
+            own: Box::new(OwnCopy {
+                state: site.state.clone(),
+                lane: Lanes::new(1),
+                last: Mutex::default(),
+            }),
             peers,
         })
     }
@@ -128,13 +155,9 @@ impl Route {
                 pool.call(&machine, pool::http::post(&path, request.encode()))
                     .await
             }
-            Self::Fixed { link, state, peers } => {
+            Self::Fixed { link, own, peers } => {
                 let address = match copy {
-                    0 => {
-                        let state = state.clone().lock_owned().await;
-                        let found = spawn_blocking(move || local_address(&state)).await?;
-                        found.context("its state folder")?
-                    }
+                    0 => own.address().await.context("its state folder")?,
                     _ => peers[copy - 1].clone(),
                 };
                 let method = match request {

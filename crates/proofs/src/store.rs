@@ -4,13 +4,15 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use disk::{Disk, Format, offload};
+use disk::{Disk, Format, Lanes};
 use ledger::Verification;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 use summary::{Digest, ScheduleId};
+use tokio::time::timeout;
 
 pub const PROOFS: &str = "proofs";
 const RESULTS: &str = "results";
@@ -25,7 +27,13 @@ const RESULT: Format = Format {
     version: 2,
 };
 
-pub struct Store(pub Arc<dyn Disk>);
+/// Results can be lost, so no report waits longer for their files.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Store {
+    disk: Arc<dyn Disk>,
+    lanes: Lanes,
+}
 
 /// Sorts by cycle. The digest, unlike a version number, can't be mistaken after a rollback.
 pub fn proof_path(cycle: u64, summary: Digest) -> String {
@@ -48,11 +56,23 @@ pub fn decode_proof(file: &[u8]) -> Option<Vec<u8>> {
 }
 
 impl Store {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        let lanes = Lanes::new(4);
+        Self { disk, lanes }
+    }
+
+    async fn offload<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&dyn Disk) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.lanes.offload(&self.disk, work).await
+    }
+
     /// Returns whether it is new.
     pub async fn save_proof(&self, cycle: u64, summary: Digest, proof: &[u8]) -> io::Result<bool> {
         let path = proof_path(cycle, summary);
         let proof = ByteBuf::from(proof);
-        offload(&self.0, move |disk| {
+        self.offload(move |disk| {
             let is_new = !disk.exists(&path)?;
             PROOF.save(disk, &path, &proof).map(|()| is_new)
         })
@@ -61,7 +81,7 @@ impl Store {
 
     /// The cycles that it has proofs for.
     pub async fn cycles(&self) -> io::Result<BTreeSet<u64>> {
-        let names = offload(&self.0, |disk| disk.list(PROOFS)).await?;
+        let names = self.offload(|disk| disk.list(PROOFS)).await?;
         Ok(names
             .iter()
             .filter_map(|it| Some(parse_name(it)?.0))
@@ -71,7 +91,7 @@ impl Store {
     /// Unlike [`Self::proof`], this tells a failed read from a proof that is lost or damaged.
     pub async fn read_proof(&self, cycle: u64, summary: Digest) -> io::Result<Option<Vec<u8>>> {
         let path = proof_path(cycle, summary);
-        offload(&self.0, move |disk| {
+        self.offload(move |disk| {
             let proof = disk.read(&path)?;
             Ok(proof.and_then(|it| decode_proof(&it)))
         })
@@ -90,27 +110,25 @@ impl Store {
     }
 
     pub async fn remove_old_results(&self) {
-        self.remove(RESULTS, |names| {
+        let removed = self.remove(RESULTS, |names| {
             names.retain(|name| parse_name(name).is_some());
             names.sort_by_key(|name| parse_name(name).map(|it| it.0));
             names.truncate(names.len().saturating_sub(RESULTS_KEPT));
-        })
-        .await;
+        });
+        _ = timeout(PATIENCE, removed).await;
     }
 
     /// Removes the files of a folder that `choose` leaves in the list.
     async fn remove(&self, folder: &'static str, choose: impl FnOnce(&mut Vec<String>)) {
         let removed = async {
             // Listed first, so that a removal that outlives this call can't hit a later file.
-            let mut names = offload(&self.0, move |disk| disk.list(folder)).await?;
+            let mut names = self.offload(move |disk| disk.list(folder)).await?;
             choose(&mut names);
             let mut paths = names
                 .into_iter()
                 .map(move |name| format!("{folder}/{name}"));
-            offload(&self.0, move |disk| {
-                paths.try_for_each(|it| disk.remove(&it))
-            })
-            .await
+            self.offload(move |disk| paths.try_for_each(|it| disk.remove(&it)))
+                .await
         };
         if let Err(error) = removed.await {
             tracing::warn!(%error, "old {folder} could not be removed");
@@ -120,14 +138,19 @@ impl Store {
     /// A failure is only logged: the registry remembers what is owed, so no result depends on it.
     pub async fn save_result(&self, cycle: u64, id: ScheduleId, ties: u64, result: Verification) {
         let saved = self.save(RESULT, result_path(cycle, id), (ties, result));
-        if let Err(error) = saved.await {
+        if let Err(error) = timeout(PATIENCE, saved)
+            .await
+            .map_err(io::Error::from)
+            .flatten()
+        {
             tracing::warn!(%error, "a result could not be saved");
         }
     }
 
     /// The saved result, if it was verified under this revision of the ties.
     pub async fn result(&self, cycle: u64, id: ScheduleId, ties: u64) -> Option<Verification> {
-        let (under, result): (u64, _) = self.load(RESULT, result_path(cycle, id)).await?;
+        let load = timeout(PATIENCE, self.load(RESULT, result_path(cycle, id)));
+        let (under, result): (u64, _) = load.await.ok()??;
         (under == ties).then_some(result)
     }
 
@@ -135,10 +158,8 @@ impl Store {
     where
         T: Serialize + Send + 'static,
     {
-        offload(&self.0, move |disk| {
-            disk.write(&path, 0, &format.encode(&value)?)
-        })
-        .await
+        self.offload(move |disk| disk.write(&path, 0, &format.encode(&value)?))
+            .await
     }
 
     /// A damaged file counts as lost.
@@ -146,7 +167,7 @@ impl Store {
     where
         T: DeserializeOwned + Send + 'static,
     {
-        let loaded = offload(&self.0, move |disk| format.load(disk, &path)).await;
+        let loaded = self.offload(move |disk| format.load(disk, &path)).await;
         loaded.unwrap_or_else(|error| {
             tracing::warn!(%error, "a saved file is unusable");
             None
@@ -166,14 +187,17 @@ mod tests {
 
     #[tokio::test]
     async fn only_the_newest_results_are_kept() {
-        let store = Store(Arc::new(SimulatedDisk::new(1)));
+        let store = Store::new(Arc::new(SimulatedDisk::new(1)));
         let id = Digest::of(b"");
         let names = (1..=200).map(|cycle| format!("{cycle}-{id}"));
         for name in names.chain(["1-notes.txt".into()]) {
-            store.0.write(&format!("{RESULTS}/{name}"), 0, b"").unwrap();
+            store
+                .disk
+                .write(&format!("{RESULTS}/{name}"), 0, b"")
+                .unwrap();
         }
         store.remove_old_results().await;
-        let names = store.0.list(RESULTS).unwrap();
+        let names = store.disk.list(RESULTS).unwrap();
         assert_eq!(names.len(), RESULTS_KEPT + 1);
         assert_eq!(names[..2], ["1-notes.txt".into(), format!("105-{id}")]);
     }
@@ -182,9 +206,9 @@ mod tests {
     async fn a_saved_proof_outlasts_a_power_cut() {
         for seed in 0..20 {
             let (disk, summary) = (Arc::new(SimulatedDisk::new(seed)), Digest::of(b""));
-            let store = Store(disk.clone());
+            let store = Store::new(disk.clone());
             store.save_proof(1, summary, b"proof").await.unwrap();
-            let store = Store(Arc::new(disk.after_power_cut()));
+            let store = Store::new(Arc::new(disk.after_power_cut()));
             assert_eq!(store.proof(1, summary).await.unwrap(), b"proof");
         }
     }

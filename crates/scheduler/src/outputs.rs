@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::http::StatusCode;
 use axum::{Router, extract, routing::get};
-use disk::{Disk, RealDisk};
+use disk::{Disk, Lanes, RealDisk};
 use futures::FutureExt;
 use grid::PERIOD;
 use grid::table::{Cell, Writer};
@@ -210,13 +210,20 @@ impl Keeper {
         let shared = self.deliveries.at(version).await?;
         let inputs = (shared.inputs()?).for_cycle(&self.client, &shared.version, &cycle);
         let inputs = inputs.await?;
-        let threads = self.threads;
+        let (threads, mut ended) = (self.threads, next.clone());
         let haste = move || match next.has_changed() {
             Ok(false) => Haste::None,
             _ => Haste::Cancelled,
         };
-        let work = move || reactive::write(&folder, &inputs, &schedule, threads, &haste);
-        if let Some(warning) = spawn_blocking(|| in_spare_time(work)).await?? {
+        let work = move || reactive::study(&inputs, &schedule, threads, &haste);
+        // On busy cores its thread may take long to notice. It writes nothing, so it can be left behind.
+        let found = tokio::select! {
+            biased;
+            () = async { _ = ended.changed().await } => None,
+            found = spawn_blocking(|| in_spare_time(work)) => found??,
+        };
+        let Some(found) = found else { return Ok(()) };
+        if let Some(warning) = spawn_blocking(move || found.write(&folder)).await?? {
             self.alarms.raise(Alarm::notice(REACTIVE, warning));
         }
         Ok(())
@@ -394,7 +401,8 @@ pub fn routes(folder: Option<PathBuf>, freshness: Freshness, alarms: Alarms) -> 
         let file = folder.filter(|_| is_output).ok_or_else(missing)?.join(name);
         // With no such file, there is nothing old to serve before this process has heard of a cycle.
         let is_unheard = freshness.latest.borrow().cycle == 0;
-        if is_unheard && !tokio::fs::try_exists(&file).await.unwrap_or(true) {
+        let own = file.clone();
+        if is_unheard && !look(move || own.try_exists()).await?.unwrap_or(true) {
             return Err(missing());
         }
         if !matches!(timeout(READING, freshness.confirmed()).await, Ok(Ok(()))) {
@@ -402,7 +410,21 @@ pub fn routes(folder: Option<PathBuf>, freshness: Freshness, alarms: Alarms) -> 
             let cause = if is_written { UNCONFIRMED } else { BEHIND };
             return Err((StatusCode::SERVICE_UNAVAILABLE, cause.into()));
         }
-        tokio::fs::read(file).await.map_err(|_| missing())
+        look(|| std::fs::read(file)).await?.map_err(|_| missing())
     };
     Router::new().route("/outputs/{name}", get(read))
+}
+
+/// Readers of a disk that hangs must not take the threads that a schedule needs.
+async fn look<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, (StatusCode, String)> {
+    static READS: Lanes = Lanes::new(8);
+    let hung = |_| {
+        (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "its disk doesn't answer".into(),
+        )
+    };
+    timeout(WRITING, READS.run(work)).await.map_err(hung)
 }

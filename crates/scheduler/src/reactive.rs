@@ -25,15 +25,26 @@ const COLUMNS: [&str; 9] = [
     "elements",
 ];
 
-/// Writes the breaches, unless there are no contingencies or it is cancelled. Takes the inputs that the schedule used.
-/// Returns a warning if any is worse than a voltage out of its range.
-pub fn write(
-    folder: &Path,
+pub struct Breaches {
+    csv: Vec<u8>,
+    warning: Option<String>,
+}
+
+impl Breaches {
+    /// Returns a warning if any is worse than a voltage out of its range.
+    pub fn write(self, folder: &Path) -> std::io::Result<Option<String>> {
+        disk::replace(&RealDisk::open(folder)?, REACTIVE, &self.csv)?;
+        Ok(self.warning)
+    }
+}
+
+/// `None` if there are no contingencies or it is cancelled. Takes the inputs that the schedule used.
+pub fn study(
     inputs: &Inputs,
     schedule: &Schedule,
     threads: usize,
     haste: Hurry,
-) -> anyhow::Result<Option<String>> {
+) -> anyhow::Result<Option<Breaches>> {
     let header = schedule.header();
     let rules = inputs.rules(header.start, &Earlier::default());
     let Some(grid) = schedule.grid().filter(|_| !rules.contingencies.is_empty()) else {
@@ -67,9 +78,10 @@ pub fn write(
         ];
         csv.row(when(header, it.period as usize).chain(cells))?;
     }
-    disk::replace(&RealDisk::open(folder)?, REACTIVE, &csv.finish()?)?;
     let grave = breaches.iter().filter(|it| it.harm <= Harm::Overload);
-    Ok(some_of(BTreeSet::from_iter(grave.map(name)).into_iter()).map(|names| {
+    let warning = some_of(BTreeSet::from_iter(grave.map(name)).into_iter()).map(|names| {
         format!("within generators' Q limits, cycle {} has an overload or no power flow after {names}: see {REACTIVE}", header.cycle)
-    }))
+    });
+    let csv = csv.finish()?;
+    Ok(Some(Breaches { csv, warning }))
 }

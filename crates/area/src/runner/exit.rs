@@ -3,15 +3,20 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
 
 use disk::{RealDisk, owner_of};
+use jiff::Timestamp;
 use proofs::archive::owner;
 use protocol::Role;
-use station::outputs::{self, Writing};
+use station::outputs::{self, Output, Writing};
 use station::record::{Journal, Orders};
+use station::state::PATIENCE;
 use station::{Alarm, Config, Status, outputs_folder};
+use tokio::time::timeout;
 
-use super::{StationRunner, lock};
+use super::{StationRunner, Trust, lock};
 
 const STOPPED: &str = "the area has stopped";
 
@@ -32,6 +37,10 @@ impl OutputsLock {
     }
 }
 
+fn alarm(cycle: u64, start: Timestamp, cause: &str) -> Alarm {
+    Orders::hold(cycle, start, false).alarm(format!("{STOPPED}: {cause}"))
+}
+
 /// Withdraws whatever the files have, and gives the alarm for that. Nothing is booked: to the next start,
 /// this is time that nobody recorded. Unless this process `has_named` the files, they may be a clone's.
 fn withdraw(config: &Config, has_named: bool, cause: &str) -> Option<Alarm> {
@@ -41,13 +50,34 @@ fn withdraw(config: &Config, has_named: bool, cause: &str) -> Option<Alarm> {
     let journal = Journal::in_folder(&config.state, folder, boot);
     let is_disowned =
         !has_named && RealDisk::open(&config.state).is_ok_and(|it| journal.is_foreign(&it));
-    let alarm = Orders::hold(hold.cycle, hold.start, false).alarm(format!("{STOPPED}: {cause}"));
+    let alarm = alarm(hold.cycle, hold.start, cause);
     Writing::of_hold(hold, is_disowned).carry_out(folder);
     outputs::sync(folder);
     Some(alarm)
 }
 
 impl StationRunner {
+    /// [`Self::stop`]. If that hangs, its readers are told of the withdrawal from memory meanwhile.
+    pub(crate) async fn stop_and_tell(self: &Arc<Self>, share: Arc<OutputsLock>, cause: String) {
+        let own = cause.clone();
+        let mut stop = pin!(self.blocking(move |it| it.stop(&share, &own)));
+        if timeout(PATIENCE, &mut stop).await.is_err() {
+            self.abandon(&cause);
+            stop.await;
+        }
+    }
+
+    fn abandon(&self, cause: &str) {
+        // No step may report in between.
+        let state = lock(&self.state);
+        let (cycle, start) = state.0.last_written().unwrap_or_default();
+        self.trust.send_replace(Trust::Abandoned);
+        (self.instructed).send_replace(Some(Output::hold(cycle, start).empty_json()));
+        self.written.send_replace(());
+        self.status
+            .send_modify(|it| it.stop(alarm(cycle, start, cause)));
+    }
+
     /// Withdraws the outputs for good, with an alarm. It needs nothing of the state machine, which may
     /// have crashed. The process must then end. It blocks.
     pub(crate) fn stop(&self, share: &OutputsLock, cause: &str) {

@@ -124,17 +124,25 @@ impl StationRunner {
         let mut running = FuturesUnordered::new();
         loop {
             tokio::select! {
-                            biased;
-                            Some(job) = jobs.0.recv() => running.push(async move {
-                                match job {
-                                    Job::AskTime => self.ask_time.notify_one(),
-                                    Job::Switch(sending) => self.send_switch(client, sending).await,
-            Job::Search(..) | Job::JudgeAgain => self.blocking(|it| it.work(job)).await,
-                                    job => self.on_disk(|it| it.work(job)).await,
-                                }
-                            }),
-                            Some(()) = running.next() => {}
-                        }
+                biased;
+                Some(job) = jobs.0.recv() => running.push(self.do_job(job, client)),
+                Some(()) = running.next() => {}
+            }
+        }
+    }
+
+    async fn do_job(self: &Arc<Self>, job: Job, client: &Client) {
+        match job {
+            Job::AskTime => self.ask_time.notify_one(),
+            Job::Switch(sending) => self.send_switch(client, sending).await,
+            Job::Search(..) => {
+                self.blocking_in(&self.search_lanes, |it| it.work(job))
+                    .await
+            }
+            Job::JudgeAgain => self.blocking(|it| it.work(job)).await,
+            // These share no lane with saves, which may wait for another disk.
+            Job::Write(_) | Job::Draft(..) => self.on_disk(|it| it.work(job)).await,
+            Job::Save(..) => self.on_disk(|it| it.work(job)).await,
         }
     }
 
@@ -203,7 +211,7 @@ impl StationRunner {
             let attempt = move |it: &Self| match it.is_stopped.try_lock() {
                 Ok(is_stopped) => Some(look(it, *is_stopped)),
                 Err(TryLockError::Poisoned(is_stopped)) => Some(look(it, *is_stopped.into_inner())),
-                Err(_) => (!it.step(State::is_replacing_rows)).then(|| look(it, false)),
+                Err(_) => (!it.step(State::is_replacing_rows)).then(|| look(it, it.is_abandoned())),
             };
             if let Some(seen) = self.blocking(attempt).await {
                 return seen;

@@ -11,6 +11,7 @@ mod opening;
 mod outputs_timestamp;
 mod pair;
 mod pooled;
+mod readers;
 mod rehearsals;
 mod site;
 mod solver;
@@ -25,11 +26,11 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
 use agent::MeterLog;
-use disk::{Disk, RealDisk};
+use disk::{Disk, Lanes, RealDisk};
 use documents::Kept;
 use station::clock::{Now, this_boot};
 use station::inputs::{self, Current, Horizon};
-use station::outputs::{self, Output};
+use station::outputs::Output;
 use station::past;
 use station::record::Journal;
 use station::search::Case;
@@ -44,8 +45,14 @@ use intake::Intake;
 use outputs_timestamp::OutputsTimestamp;
 use pair::Pair;
 pub use pair::{Remote, hand_over};
+use readers::Trust;
 use rehearsals::Rehearsals;
 use solver::Solver;
+
+/// How many threads one kind of work may have. Sixty kinds that all hang leave half of the runtime's 512.
+const LANE_WIDTH: usize = 4;
+/// An urgent search must not queue behind those that wait for a core.
+const SEARCHES_AT_ONCE: usize = 32;
 
 type Clocks = Arc<dyn Fn() -> Now + Send + Sync>;
 
@@ -103,6 +110,7 @@ pub struct StationRunner {
     pub(crate) running_changed: watch::Sender<()>,
     /// Changes when any output file may have.
     written: watch::Sender<()>,
+    trust: watch::Sender<Trust>,
     /// Whether the last note that it heard was a pool's.
     has_homes: AtomicBool,
     /// The incarnation of its last claim.
@@ -132,6 +140,8 @@ pub struct StationRunner {
     area: String,
     config: Config,
     around: Surroundings,
+    lanes: Lanes,
+    search_lanes: Lanes,
     pub kept: Arc<Kept>,
     intake: Intake,
     journal: Mutex<Journal>,
@@ -171,12 +181,22 @@ impl StationRunner {
                 Command::Wake(due) => drop(replace_other(&self.wake, due)),
                 Command::Changed => self.changes.send_replace(()),
                 Command::Horizon(horizon) => drop(self.horizon.send_replace(horizon)),
+                Command::Report(_) if self.is_abandoned() => {}
                 Command::Report(report) => {
                     let hold = report
                         .unwritten
                         .map(|(cycle, start)| Output::hold(cycle, start));
                     replace_other(&self.instructed, hold.map(|it| it.empty_json()));
                     (self.running_changed).send_if_modified(|()| report.fault.is_some());
+                    let is_lost = report.unwritten.is_some() || state.has_lost_running();
+                    replace_other(
+                        &self.trust,
+                        if is_lost {
+                            Trust::Partial
+                        } else {
+                            Trust::Whole
+                        },
+                    );
                     replace_other(&self.to_note, report.to_note.clone());
                     self.status.send_modify(|status| report.enter(status));
                 }
@@ -195,8 +215,17 @@ impl StationRunner {
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
+        self.blocking_in(&self.lanes, work).await
+    }
+
+    async fn blocking_in<T: Send + 'static>(
+        self: &Arc<Self>,
+        lanes: &Lanes,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let place = lanes.admit(&work).await;
         let (station, (sender, done)) = (self.clone(), tokio::sync::oneshot::channel());
-        let work = move || drop(sender.send(work(&station)));
+        let work = move || drop((sender.send(work(&station)), place));
         self.around.disk.spawn_apart(Box::new(work)).await;
         done.await.expect("some of the station's work has crashed")
     }
@@ -207,7 +236,10 @@ impl StationRunner {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let station = self.clone();
-        let done = disk::offload(&self.around.disk, move |_| Ok(work(&station))).await;
+        let done = self
+            .lanes
+            .offload(&self.around.disk, move |_| Ok(work(&station)))
+            .await;
         done.expect("some of the station's work has crashed")
     }
 
@@ -229,22 +261,6 @@ impl StationRunner {
         let charges = own.charges.used().map(|it| &it.id);
         let ids = own.used.iter().map(|it| &it.id).chain(charges);
         ids.chain(meter.map(|it| &it.id)).cloned().collect()
-    }
-
-    /// The newest instruction, as JSON. It may be megabytes, so it is read only when asked for.
-    pub(crate) async fn latest(self: &Arc<Self>) -> Option<String> {
-        let unwritten = self.instructed.borrow().clone();
-        self.blocking(|station| unwritten.or_else(|| outputs::read(&station.outputs)))
-            .await
-    }
-
-    /// `running.csv`, if there is one.
-    pub(crate) async fn running(self: &Arc<Self>) -> Option<String> {
-        if self.ask(State::has_lost_running).await {
-            return None;
-        }
-        self.blocking(|station| outputs::read_running(&station.outputs))
-            .await
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, mpsc};
 
 use agent::{MeterLog, Setting};
+use disk::Lanes;
 use disk::{Disk, RealDisk};
 use documents::{Holdings, Kept};
 use grid::Day;
@@ -160,6 +161,9 @@ impl StationRunner {
             outputs_timestamp: found.outputs_timestamp,
             is_stopped: Mutex::default(),
             reading_outputs: Arc::default(),
+            trust: watch::Sender::default(),
+            lanes: Lanes::new(super::LANE_WIDTH),
+            search_lanes: Lanes::new(super::SEARCHES_AT_ONCE),
             copying_samples: Mutex::default(),
             solver: solver.into(),
             verified_in: Mutex::default(),

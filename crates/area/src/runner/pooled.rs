@@ -1,14 +1,11 @@
 //! A station as its machine's pool sees it.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use pool::{Outputs, Standing};
+use pool::Standing;
 use protocol::Client;
-use station::outputs;
-use station::state::State;
 use station::status::STANDBY;
 use tokio::sync::watch;
 
@@ -100,38 +97,5 @@ impl StationRunner {
             has_left: own.has_left,
             homes: own.homes,
         }
-    }
-
-    /// What a plant should follow.
-    pub(crate) async fn outputs(self: &Arc<Self>, is_vouched: bool) -> Outputs {
-        // A disk that hangs may not be readable either, so a withdrawal is told from memory.
-        let has_lost_running = self.ask(State::has_lost_running).await;
-        let named = self.status.borrow().incarnation;
-        if named.is_some() && has_lost_running && self.instructed.borrow().is_some() {
-            return Outputs {
-                incarnation: named,
-                is_vouched,
-                ..Outputs::default()
-            };
-        }
-        let turn = Arc::new(self.reading_outputs.clone().lock_owned().await);
-        self.between_writings(move |station, _| {
-            let (_turn, folder) = (&turn, &station.outputs);
-            let has_lost_running = station.step(State::has_lost_running);
-            let is_written = station.instructed.borrow().is_none();
-            let now = || std::fs::read_to_string(folder.join(outputs::NOW)).ok();
-            let running = outputs::read_running(folder).filter(|_| !has_lost_running);
-            Outputs {
-                incarnation: outputs::read_writer(folder),
-                now: is_written.then(now).flatten().unwrap_or_default(),
-                running: running.unwrap_or_default(),
-                is_vouched,
-            }
-        })
-        .await
-    }
-
-    pub(crate) fn watch_outputs(&self) -> watch::Receiver<()> {
-        self.written.subscribe()
     }
 }

@@ -48,8 +48,9 @@ impl StationRunner {
 
     /// It blocks.
     pub(super) fn hear(&self, setting: &Setting) {
-        let proof = setting
-            .saved
+        // No later withdrawal or result may wait for a look at the disk.
+        let proof = (setting.saved)
+            .filter(|_| self.step(|it| it.is_new_to(setting.incarnation)))
             .map(|(cycle, summary)| proof_path(cycle, summary));
         let lacks_proof = proof.is_some_and(|it| self.around.disk.exists(&it).is_ok_and(|it| !it));
         let (setting, before) = (setting.clone().into(), self.horizon.borrow().clone());

@@ -25,17 +25,22 @@ impl StationRunner {
             .send_if_modified(|status| status.warn(topic, text));
     }
 
-    pub(super) async fn watch_certificate(&self) -> Infallible {
+    pub(super) async fn watch_certificate(self: &Arc<Self>) -> Infallible {
         loop {
-            if let Ok(holder) = self.config.registry.identity.holder() {
-                let end = holder.expires;
-                let now = protocol::clock::now();
-                let is_near = holder.ends_soon(now) && holder.is_overdue(now);
-                let text =
-                    format!("its certificate ends at {end}, and then it can't reach the registry");
-                self.warn("certificate", is_near.then_some(text));
-            }
+            self.check_certificate().await;
             sleep(Duration::from_mins(1)).await;
+        }
+    }
+
+    pub(super) async fn check_certificate(self: &Arc<Self>) {
+        let read = self.blocking(|it| it.config.registry.identity.holder());
+        if let Ok(holder) = read.await {
+            let end = holder.expires;
+            let now = protocol::clock::now();
+            let is_near = holder.ends_soon(now) && holder.is_overdue(now);
+            let text =
+                format!("its certificate ends at {end}, and then it can't reach the registry");
+            self.warn("certificate", is_near.then_some(text));
         }
     }
 

@@ -116,12 +116,17 @@ async fn the_api_keeps_only_whole_documents_of_a_lawful_size() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, inlet) = (listener.local_addr().unwrap(), rig.inlet.clone());
     tokio::spawn(async { api::serve(listener, "secret", inlet, axum::Router::new()).await });
+    let ranged = |range| format!("secret\r\nContent-Range: bytes {range}");
     for (token, name, length, code, text) in [
         ("guess", "meter@1.csv", 4, 401, "Authorization"),
         ("secret", "meter@1.csv", 1 << 30, 422, "past the limit"),
         ("secret", "meter@1.csv", 9, 422, "cut short"),
         ("secret", "meter@x.csv", 4, 422, "not a revision"),
+        (&ranged("0-3/9"), "meter@1.csv", 4, 400, "whole file"),
+        (&ranged("5-8/9"), "meter@1.csv", 4, 400, "whole file"),
+        (&ranged("0-3/*"), "meter@1.csv", 4, 400, "whole file"),
         ("secret", "meter@2.csv", 4, 200, "accepted"),
+        (&ranged("0-3/4"), "meter@2.csv", 4, 200, "accepted"),
         ("secret", "meter%402.csv", 3, 409, "other bytes"),
     ] {
         let mut stream = TcpStream::connect(address).await.unwrap();

@@ -7,10 +7,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use disk::Lanes;
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 use station::outputs::{NOW, read_running, read_writer};
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::folders::read_config;
@@ -20,6 +20,7 @@ use crate::routes::{BEAT, OUTPUTS};
 use crate::{Order, Outputs, parcel};
 
 pub const RETRY: Duration = Duration::from_millis(200);
+static READS: Lanes = Lanes::new(16);
 
 /// News of one copy that has named an incarnation.
 #[derive(Clone, Serialize, Deserialize)]
@@ -124,7 +125,7 @@ impl Machine {
                 None => own,
             }
         };
-        spawn_blocking(read).await.expect("it doesn't panic")
+        READS.run(read).await
     }
 }
 
@@ -166,7 +167,11 @@ pub async fn follow_copy(machine: &Machine, area: String, lines: &LineSender) ->
         }
         reader.lose().await;
         let has_gone = !reports.borrow().copies.contains_key(&area);
-        reader.tell(machine.read_outputs(&area).await, false).await;
+        // A disk that hangs must not keep it from the process's next word.
+        tokio::select! {
+            outputs = machine.read_outputs(&area) => reader.tell(outputs, false).await,
+            () = sleep(BEAT), if !has_gone => continue,
+        }
         reader.lose().await;
         if has_gone {
             return area;

@@ -162,7 +162,8 @@ impl Machine {
             return self.put_away(area, RETIRED).await;
         }
         let mut views = self.peers.view.subscribe();
-        while self.folder.join(area).exists() {
+        let is_there = |folder: std::path::PathBuf| blocking(move || folder.exists());
+        while is_there(self.folder.join(area)).await {
             let ended = async {
                 views
                     .wait_for(|it| *it.orders.of_area(area) != order)

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::sync::Semaphore;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -59,6 +60,8 @@ struct Enquirer {
     defers: Arc<AtomicBool>,
     /// Why a renewal last failed, so that each cause is logged once.
     unrenewed: Mutex<String>,
+    /// Each try keeps a thread while the disk with its keys hangs.
+    renewals: Arc<Semaphore>,
     is_on_record: AtomicBool,
 }
 
@@ -228,6 +231,7 @@ impl Enquirer {
             renews: false,
             defers: Arc::default(),
             unrenewed: Mutex::default(),
+            renewals: Semaphore::new(2).into(),
             is_on_record: AtomicBool::new(false),
         }
     }
@@ -288,6 +292,9 @@ impl Enquirer {
 
     async fn renew(&self) {
         let Some(keys) = self.credentials.clone().filter(|_| self.renews) else {
+            return;
+        };
+        let Ok(_place) = self.renewals.try_acquire() else {
             return;
         };
         let roster = self.roster().clone();

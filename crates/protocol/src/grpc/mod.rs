@@ -5,6 +5,7 @@
 mod dates;
 mod dial;
 mod http2;
+mod key_watch;
 mod listen;
 mod names;
 pub mod pair;

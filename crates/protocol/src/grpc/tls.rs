@@ -1,6 +1,5 @@
 //! TLS settings that follow an identity's files as they are replaced.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -13,6 +12,7 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 
 use super::dates::PeerVerifier;
+use super::key_watch::{Fingerprint, KeyWatch};
 use super::renewed::CallerVerifier;
 use crate::{Caller, Credentials, Role, pki};
 
@@ -20,6 +20,7 @@ use crate::{Caller, Credentials, Role, pki};
 pub struct Reloading<T> {
     credentials: Credentials,
     build: fn(Keys) -> Result<T>,
+    watch: KeyWatch,
     loaded: Mutex<Loaded<T>>,
 }
 
@@ -30,11 +31,10 @@ struct Loaded<T> {
     tried: Fingerprint,
 }
 
-type Fingerprint = Option<[i64; 3]>;
-
 impl<T> Reloading<T> {
     pub fn new(credentials: &Credentials, build: fn(Keys) -> Result<T>) -> Result<Self> {
-        let from = fingerprint(credentials);
+        let watch = KeyWatch::new(credentials);
+        let from = watch.look().flatten();
         let loaded = Loaded {
             settings: load(credentials, build)?,
             from,
@@ -43,14 +43,15 @@ impl<T> Reloading<T> {
         Ok(Self {
             credentials: credentials.clone(),
             build,
+            watch,
             loaded: Mutex::new(loaded),
         })
     }
 
     pub fn current(&self) -> Arc<T> {
-        let now = fingerprint(&self.credentials);
+        let now = self.watch.look();
         let mut loaded = self.loaded.lock().expect("loading doesn't panic");
-        if loaded.from != now {
+        if let Some(now) = now.filter(|it| *it != loaded.from) {
             let is_new = std::mem::replace(&mut loaded.tried, now) != now;
             match load(&self.credentials, self.build) {
                 Ok(settings) => (loaded.settings, loaded.from) = (settings, now),
@@ -69,8 +70,12 @@ impl<T> Reloading<T> {
             let settings = Keys::read(&self.credentials, &file).and_then(self.build);
             Some((file, Arc::new(settings.ok()?)))
         };
-        let files = pki::spares::list(&self.credentials);
-        files.into_iter().filter_map(load).collect()
+        // A revoked area must withdraw its outputs, though its file server is lost.
+        let files = self
+            .watch
+            .look()
+            .map(|_| pki::spares::list(&self.credentials));
+        files.into_iter().flatten().filter_map(load).collect()
     }
 
     pub fn take_up(&self, spare: &Path) {
@@ -80,11 +85,6 @@ impl<T> Reloading<T> {
             );
         }
     }
-}
-
-fn fingerprint(credentials: &Credentials) -> Fingerprint {
-    let file = credentials.identity().metadata().ok()?;
-    Some([file.ino() as i64, file.ctime(), file.ctime_nsec()])
 }
 
 fn load<T>(credentials: &Credentials, build: fn(Keys) -> Result<T>) -> Result<Arc<T>> {

@@ -70,9 +70,9 @@ pub fn run(folder: &Path, threads: usize) -> anyhow::Result<String> {
         let plan = plan::plan(inputs, frozen, &sets, past, threads, &|| Haste::None, None)?;
         let schedule = plan::schedule(inputs, frozen, &plan);
         outputs::write(&folder.join(name), &schedule)?;
-        reactive::write(&folder.join(name), inputs, &schedule, threads, &|| {
-            Haste::None
-        })?;
+        if let Some(breaches) = reactive::study(inputs, &schedule, threads, &|| Haste::None)? {
+            breaches.write(&folder.join(name))?;
+        }
         anyhow::Ok((schedule, plan.outcome))
     };
     let (after, before) = (solve(&edited, "after")?, solve(&saved, "before")?);

@@ -392,6 +392,11 @@ impl State {
         }
     }
 
+    /// Whether a setting of that incarnation would be its first. Only then does it matter if a proof is lacking.
+    pub fn is_new_to(&self, incarnation: u64) -> bool {
+        !self.role.is_confirmed || self.record.writer != incarnation
+    }
+
     fn hear(&mut self, setting: Setting, lacks_proof: bool) {
         if self.heard.as_ref() == Some(&setting) {
             return;

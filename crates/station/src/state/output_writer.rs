@@ -217,6 +217,14 @@ impl State {
         self.output_writer.is_changing()
     }
 
+    /// The cycle and the start of the newest outputs that it has tried to write.
+    pub fn last_written(&self) -> Option<(u64, Timestamp)> {
+        self.output_writer
+            .tried
+            .last()
+            .map(|it| (it.cycle, it.start))
+    }
+
     /// Whether `running.csv` may be there, with rows that it should not have.
     pub fn has_lost_running(&self) -> bool {
         self.output_writer.running.is_none() && self.output_writer.failures[0].is_some()

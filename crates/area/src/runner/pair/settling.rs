@@ -92,7 +92,7 @@ impl StationRunner {
             false => self.fates(client, open.clone()).await?,
         };
         let (store, mut outcome) = (
-            Store(self.around.disk.clone()),
+            Store::new(self.around.disk.clone()),
             Ok(fates.len() == open.len()),
         );
         for (name, is_named) in fates.into_iter().filter(|it| open.contains(&it.0)) {

@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 use agent::Proof;
 use anyhow::ensure;
 use certificate::{Certified, Evidence, Spool};
+use disk::Lanes;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use proofs::archive::{self, Origin, PAGES, PrivateProof};
@@ -76,6 +77,7 @@ pub struct Solver {
     gate_waits: bool,
     pub has_threads: bool,
     archives: bool,
+    runs: Lanes,
     /// Its lock also makes a new run wait until an abandoned one has let go of its memory.
     warm: Mutex<WarmStart>,
     notebook: Mutex<Notebook>,
@@ -112,6 +114,7 @@ impl Solver {
             threads: config.threads.map(|_| config.threads()),
             gate_waits: config.gate_waits,
             archives: config.archive.is_some(),
+            runs: Lanes::new(super::LANE_WIDTH),
             warm: Mutex::default(),
             notebook: Notebook::new(&config.state).into(),
             began: Mutex::default(),
@@ -188,7 +191,10 @@ impl Solver {
     ) -> anyhow::Result<(Proof, Certified)> {
         let (solver, effort) = (self.clone(), self.effort(&case));
         let (sender, receiver) = oneshot::channel();
+        // Runs that are abandoned wait for the one at work, and that may hang on the disk.
+        let place = self.runs.admit(&()).await;
         std::thread::spawn(move || {
+            let _place = place;
             crate::os::work_in_background();
             let is_abandoned = || sender.is_closed();
             let was_long = Cell::new(false);

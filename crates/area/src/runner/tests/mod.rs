@@ -46,6 +46,7 @@ use grid::{AreaFiles, PERIOD};
 use jiff::Timestamp;
 use ledger::{Verdict, Verification};
 use protocol::{Connection, Credentials};
+use station::outputs;
 use station::state::PATIENCE;
 use station::{Alarm, Urgency};
 use station::{clock, record, state};

@@ -127,7 +127,7 @@ fn packs(rig: &Rig) -> BTreeMap<String, Vec<u8>> {
 async fn pages_that_have_rotted_on_the_standby_are_sent_again() {
     let mut copies = Copies::new(Rig::with_readings(), Rig::new()).await;
     let proof = copies.active.pass(-2.0).await;
-    let store = store::Store(copies.active.station.around.disk.clone());
+    let store = store::Store::new(copies.active.station.around.disk.clone());
     store
         .save_proof(1, Digest::of(&proof.summary), &proof.private)
         .await
@@ -185,7 +185,7 @@ async fn a_successor_inherits_the_summary_unless_its_input_differs() {
     let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
     let (proof, standby) = (copies.active.pass(-2.0).await, &copies.standby);
     let digest = Digest::of(&proof.summary);
-    let store = store::Store(copies.active.station.around.disk.clone());
+    let store = store::Store::new(copies.active.station.around.disk.clone());
     store.save_proof(1, digest, &proof.private).await.unwrap();
     let path = standby
         .station

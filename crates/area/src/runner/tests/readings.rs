@@ -194,7 +194,7 @@ async fn a_certificate_that_is_near_its_end_is_warned_of() {
         pki::accept(keys, &authority.sign(&request, &identity, life).unwrap()).unwrap();
         std::thread::sleep(second * is_near.into());
         let station = rig.machine.start(&config).station;
-        _ = futures::poll!(std::pin::pin!(station.watch_certificate()));
+        station.check_certificate().await;
         assert_eq!(
             station.status.borrow().warnings.contains_key("certificate"),
             is_near
