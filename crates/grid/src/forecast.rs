@@ -157,6 +157,20 @@ impl Forecast {
         Some(longer)
     }
 
+    /// This forecast, with the values of a `newer` one in each column and row that both have.
+    pub fn updated_by(&self, newer: &Self) -> Self {
+        let ahead = (newer.start.duration_since(self.start)).div_duration_f64(PERIOD);
+        let mut updated = self.clone();
+        for column in &mut updated.columns {
+            if let Ok(Some(new)) = newer.column(&column.name) {
+                let own = column.values.iter_mut().skip(ahead.max(0.0) as usize);
+                let pairs = own.zip(new.values.iter().skip((-ahead).max(0.0) as usize));
+                (pairs.filter(|it| !it.1.is_nan())).for_each(|(own, new)| *own = *new);
+            }
+        }
+        updated
+    }
+
     pub(crate) fn profile(&self, profile: &Profile) -> Result<Option<&Column>> {
         match profile {
             Profile::Constant => Ok(None),

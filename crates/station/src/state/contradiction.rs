@@ -26,6 +26,8 @@ const UNSTATED: f64 = 2.0 / FAR;
 /// is for the meter's own error, and for a moment that is unlike its period's mean.
 const SLACK_SHARE: f64 = 0.05;
 const SLACK_MVA: f64 = 0.02;
+/// The most that losses are taken to add to a move of the devices.
+const LOSS_SHARE: f64 = 0.1;
 /// An alarm ends at this share of all that, so that readings near the edge don't raise one after another.
 const CLEARED: f64 = 0.7;
 /// Each new text is a write to the registry, and readings may come every second.
@@ -53,13 +55,15 @@ struct Spell {
     from: Timestamp,
     conditions: Conditions,
     output: Option<Arc<Output>>,
+    /// Whether the plant may have had rows before it, from any process.
+    follows_rows: bool,
     /// By the newest forecast that had its period.
     expected: Option<Expected>,
     /// The files and the switching that were newest at the last look.
     seen: (Weak<Area>, Switching),
     /// Those of its time. Only a new forecast leaves them where they are.
     devices: Arc<[Device]>,
-    /// What the files of its time make, with the last forecast that they had.
+    /// What the files of its time make, with the newest forecast.
     own: Option<Arc<Area>>,
 }
 
@@ -77,6 +81,8 @@ fn switching(conditions: &Conditions) -> Switching {
 struct Expected {
     /// The least and the most of P, and of Q.
     ranges: [[f64; 2]; 2],
+    /// How far down and up the devices could move each from their plans.
+    room: [[f64; 2]; 2],
     drift: f64,
     gross: f64,
 }
@@ -95,11 +101,24 @@ impl Expected {
             true => drift_mva(day) + UNSTATED * gross,
             false => drift_mva(day),
         };
+        let mut room = [[0.0; 2]; 2];
+        for (index, device) in day.devices.iter().enumerate() {
+            let (plan, p_max) = (figures.plan[index], figures.p_max[index]);
+            let own = [
+                (plan.re, [figures.p_min[index], p_max]),
+                (plan.im, device.q_range(p_max)),
+            ];
+            for (room, (plan, [least, most])) in room.iter_mut().zip(own) {
+                room[0] += base * (most - plan);
+                room[1] += base * (plan - least);
+            }
+        }
         let own = |flow: Option<((Complex, _), _)>| {
             let made = flow?.0.0 * base;
             let ranges = [[made.re; 2], [made.im; 2]];
             Some(Self {
                 ranges,
+                room,
                 drift,
                 gross,
             })
@@ -120,10 +139,20 @@ impl Expected {
                     a.ranges[it][1].max(b.ranges[it][1]),
                 ]
             }),
+            room: [0, 1].map(|it| [0, 1].map(|end| a.room[it][end].max(b.room[it][end]))),
             drift: a.drift.max(b.drift),
             gross: a.gross.max(b.gross),
         };
         all.reduce(|a, b| Some(both(a?, b?)))?
+    }
+
+    /// What any outputs within the devices' limits could make.
+    fn with_any_outputs(mut self) -> Self {
+        for (range, [down, up]) in self.ranges.iter_mut().zip(self.room) {
+            range[0] -= (1.0 + LOSS_SHARE) * down;
+            range[1] += (1.0 + LOSS_SHARE) * up;
+        }
+        self
     }
 
     /// If a reading is off by more than this `share` of what it may be.
@@ -209,6 +238,9 @@ impl Spell {
             let is_own = Arc::ptr_eq(&newest.devices, &self.devices);
             if is_own {
                 self.own = Some(area.clone());
+            } else if let Some(own) = &mut self.own {
+                let forecast = own.forecast.updated_by(&area.forecast);
+                Arc::make_mut(own).forecast = forecast;
             }
             let own = (self.own.iter()).map(|it| (it, switching(&self.conditions)));
             let is_other = !is_own || *now != switching(&self.conditions);
@@ -268,13 +300,20 @@ impl State {
                 self.note(Entry::Contradicted(None));
             }
             // Otherwise only a reading that can be judged ends the alarm, and a restart brings none.
-            if let Some((expected, reading)) = self.expect_reading(&mut own.spells) {
+            if let Some((expected, is_known, reading)) = self.expect_reading(&mut own.spells) {
                 let standing = self.record.contradicted.as_ref();
-                let found = expected.alarm(reading, standing.map_or(1.0, |_| CLEARED));
-                let found = found.map(|alarm| Contradicted {
-                    alarm,
-                    read_at: reading.0,
-                });
+                let share = standing.map_or(1.0, |_| CLEARED);
+                let judge = |expected: Expected| {
+                    let (alarm, read_at) = (expected.alarm(reading, share)?, reading.0);
+                    Some(Contradicted { alarm, read_at })
+                };
+                // A reading that only unknown outputs explain neither raises an alarm nor ends one.
+                let found = match judge(expected) {
+                    Some(_) if !is_known => {
+                        judge(expected.with_any_outputs()).or_else(|| standing.cloned())
+                    }
+                    found => found,
+                };
                 let is_due = own.worded.is_none_or(|it| now >= it + REWORDED_AFTER);
                 if found.as_ref() != standing && (found.is_some() != standing.is_some() || is_due) {
                     own.worded = Some(now);
@@ -312,24 +351,30 @@ impl State {
             ..heard.clone()
         };
         let inputs = self.revision.value.as_deref().ok()?;
+        let output = output.filter(|it| !it.outputs.is_empty());
+        let has_found_rows = !self.steering.found.is_empty();
         let mut spell = Spell {
-            // Nothing says what stood before a start that found outputs.
-            from: if spells.is_empty() && self.steering.found.is_empty() {
+            // Nothing says since when the outputs of a start have stood.
+            from: if spells.is_empty() && !has_found_rows && output.is_none() {
                 start
             } else {
                 now
             },
             conditions: self.network(inputs, &setting).ok()?,
-            output: output
-                .filter(|it| !it.outputs.is_empty())
-                .map(|it| it.first_alone().into()),
+            output: output.map(|it| it.first_alone().into()),
+            follows_rows: spells
+                .back()
+                .map_or(has_found_rows || heard.reported.is_some(), |it| {
+                    it.follows_rows || it.output.is_some()
+                })
+                || self.record.orders.iter().any(|it| it.start < start),
             expected: None,
             seen: Default::default(),
             devices: inputs.area.devices.clone(),
             own: None,
         };
         // The clock may have been set back.
-        spells.retain(|it| it.from <= now && now < it.conditions.start + KEPT_FOR);
+        spells.retain(|it| it.from <= now);
         match spells.back() {
             Some(last) if last.is_like(&spell) => {}
             _ => {
@@ -337,7 +382,13 @@ impl State {
                 spells.push_back(spell);
             }
         }
-        spells.drain(..spells.len().saturating_sub(MOST_SPELLS));
+        let old = spells.partition_point(|it| it.conditions.start + KEPT_FOR <= now);
+        let old = old.max(spells.len().saturating_sub(MOST_SPELLS));
+        // The plant may hold the exchange of the last outputs for any length of time.
+        let held = spells.drain(..old).rfind(|it| it.output.is_some());
+        if let Some(held) = held.filter(|_| spells.front().is_some_and(|it| it.output.is_none())) {
+            spells.push_front(held);
+        }
         Some(())
     }
 
@@ -345,7 +396,8 @@ impl State {
         Some(self.record.recall.model(inputs, start, |_| true).ok()?.area)
     }
 
-    fn expect_reading(&self, spells: &mut VecDeque<Spell>) -> Option<(Expected, Reading)> {
+    /// With whether the area knows what its plant was following then.
+    fn expect_reading(&self, spells: &mut VecDeque<Spell>) -> Option<(Expected, bool, Reading)> {
         let inputs = self.revision.value.as_deref().ok()?;
         let arrivals = self.horizon.clone().at(self.now);
         let reading @ (time, _) =
@@ -363,9 +415,10 @@ impl State {
         // With no rows, the plant holds the exchange that the last ones made.
         let held = spells
             .iter()
-            .take(last + 1)
+            .take(first + 1)
             .rposition(|it| it.output.is_some());
-        let first = held.map_or(first, |it| it.min(first));
+        let is_known = held.is_some() || !spells[first].follows_rows;
+        let first = held.unwrap_or(first);
         let now = switching(&spells.back()?.conditions);
         let near = spells
             .iter_mut()
@@ -375,6 +428,6 @@ impl State {
             let start = spell.conditions.start;
             spell.expected((&inputs.area, &now), || self.model_from(inputs, start))
         });
-        Some((Expected::join(expected)?, reading))
+        Some((Expected::join(expected)?, is_known, reading))
     }
 }

@@ -146,3 +146,39 @@ async fn a_mean_that_is_dated_at_the_end_of_its_period_is_held_against_that_peri
         assert_eq!(alarm(&mut plant).is_some(), is_raised, "{mean_mw}");
     }
 }
+
+#[test]
+fn new_settings_do_not_keep_the_old_forecast() {
+    let mut plant = Plant::new([1.0; 2], ERRORS);
+    plant.wait(Duration::from_secs(90));
+    assert_eq!(meter(&mut plant, 1.0), None);
+    plant.wait(Duration::from_secs(60));
+    plant.price(51.0);
+    assert_eq!(alarm(&mut plant), None);
+    assert!(forecast(&mut plant, 0.1).is_some());
+    assert_eq!(forecast(&mut plant, 1.0), None);
+}
+
+#[tokio::test]
+async fn the_held_exchange_counts_however_long_there_are_no_rows() {
+    let mut plant = Plant::new([1.0; 2], ERRORS);
+    plant.pass_fallback(0.2).await;
+    for period in 0..6 {
+        plant.go_to(period, 0.1);
+        plant.go_to(period, 3.0);
+        assert_eq!(meter(&mut plant, 0.2), None, "{period}");
+    }
+    assert!(meter(&mut plant, 1.8).is_some());
+}
+
+#[tokio::test]
+async fn a_start_with_no_rows_allows_whatever_the_devices_can_make_but_ends_no_alarm_by_that() {
+    let mut plant = Plant::new([1.0; 2], ERRORS);
+    plant.pass_fallback(0.2).await;
+    plant.go_to(2, 3.0);
+    plant.restart();
+    // The batteries can give or take 3 MW.
+    let readings = [0.2, -2.0, 4.0, 5.5, 0.2, 1.0, -3.5];
+    let raised = readings.map(|it| meter(&mut plant, it).is_some());
+    assert_eq!(raised, [false, false, false, true, true, false, true]);
+}
