@@ -87,6 +87,12 @@ impl Account {
         total(id, stretches.map(|it| (passed(&it.0, it.0.end), &**it.1))).mwh
     }
 
+    /// What a whole period would gain a battery, in MWh, of each row that it had in the one that starts then.
+    pub fn gains_told(&self, start: Timestamp, id: &str) -> Vec<f64> {
+        let told = self.stretches_of(start).filter_map(|it| it.1.get(id));
+        told.map(|it| it.mwh).collect()
+    }
+
     /// Whether any store was to gain or lose in that time.
     pub fn has_gains(&self, span: Range<Timestamp>) -> bool {
         let mut within = self

@@ -37,6 +37,7 @@ impl Held {
         day: Option<(&Day, &Conditions)>,
         gains: &BTreeMap<String, [f64; 2]>,
         was_planned: impl Fn(&str) -> bool,
+        told: impl Fn(&str) -> Vec<f64>,
     ) -> Vec<Entry> {
         let (before, noted) = (self.at(start), self.at(start + PERIOD));
         let of = |all: &HeldEnergies, id: &str| all.get(id).copied().unwrap_or_default();
@@ -60,8 +61,12 @@ impl Held {
                     continue;
                 };
                 let spread = conditions.spreads.get(id).unwrap_or(&[0.0; 2]);
-                let held = store.held_if_idle(spread.map(|it| it / base)) * base + gain;
+                let if_idle = store.held_if_idle(spread.map(|it| it / base)) * base;
                 let last = of(&before, id);
+                // Minutes with no row take the count no further than some row would have.
+                let asked = told(id).into_iter().map(|it| if_idle + it);
+                let [least, most] = asked.fold([last; 2], |[a, b], it| [a.min(it), b.max(it)]);
+                let held = (if_idle + gain).max(least).min(most);
                 let held = if (held - last).abs() > LEAST_MWH {
                     held
                 } else {

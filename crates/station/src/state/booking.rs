@@ -340,7 +340,8 @@ impl State {
         };
         let gains = before.into_iter().map(with_new).collect();
         let day = case.map(|it| (&*it.day, &*it.conditions));
-        for entry in record.held.after(start, day, &gains, was_planned) {
+        let told = |id: &str| record.account.gains_told(start, id);
+        for entry in record.held.after(start, day, &gains, was_planned, told) {
             self.note(entry);
         }
     }
