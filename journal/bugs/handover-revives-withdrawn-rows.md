@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The fix of [busy-feed-blocks-handover](busy-feed-blocks-handover.md) kept the note behind the standby, even for a document that had changed rows. We had thought that safe, since its sender has had no 200. But the plant has already followed it.
 - **Fix:** No note waits once the copy has taken rows back, or for 5 s after that. So the handover waits for the standby, or the successor holds. A handover also ends only once the successor has every document that the old copy had when it gave way.
 - **Cost:** A feed that keeps changing the present rows faster than the link carries it can still block a handover, or give a short hold.
-- **Test:** `tests/bugs/copies/handover-revives-withdrawn-rows.py`. Under its feed the handover now refuses.
+- **Test:** `tests/bugs/copies/handover-revives-withdrawn-rows.py`. Under its feed the handover now refuses, and with `--near` it ends.

@@ -4,6 +4,7 @@ The machines are 300 ms apart. The active one gets lists of outages, which take 
 until the other has the area. The link between them then fails. The successor must not count on a battery that the old
 copy had already taken out of its rows: it has that list, or it holds. A handover that refuses is safe.
 With --stop there is no fault, and the old machine is stopped once `handover` has exited 0. That shows it about once in eight.
+With --near the machines are 50 ms apart, and the lists half a second, so that handovers end.
 With --control the lists end before the handover.
 """
 
@@ -13,12 +14,14 @@ import sys
 import threading
 import time
 
-from harness import CONTROL, main, say, until
+from harness import CONTROL, Stuck, main, say, until
 from harness.pair import Pair
 from harness.plant import battery
 
 STOP = "--stop" in sys.argv
-TRIES, revisions = 10 if STOP else 3, itertools.count(5000)
+NEAR = "--near" in sys.argv
+DELAY_S, PAUSE_S = (0.05, 0.5) if NEAR else (0.3, 0.2)
+TRIES, revisions = 10 if STOP else 6 if NEAR else 3, itertools.count(5000)
 NAMES = [f"b{n}" for n in range(8)]
 
 
@@ -28,7 +31,7 @@ def check():
     x.pass_gate(0)
     x.go_to(0, 1)
     x.read()
-    x.links.set([("a", "b"), ("b", "a")], delay=0.3)
+    x.links.set([("a", "b"), ("b", "a")], delay=DELAY_S)
     for _ in range(TRIES):
         is_over, last = threading.Event(), {}
         has_moved = lambda: x.plant.outputs and x.plant.followed == new
@@ -40,7 +43,7 @@ def check():
                 is_out = lambda: (rows := x.plant.told(0)) and out not in rows and not has_moved()
                 if until(lambda: is_out() or has_moved(), 10, 0.01) and is_out():
                     last.update(out=out, name=name)  # Any next list has it too.
-                if CONTROL or until(lambda: has_moved() or is_over.is_set(), 0.2, 0.01):
+                if CONTROL or until(lambda: has_moved() or is_over.is_set(), PAUSE_S, 0.01):
                     return
 
         def cut():
@@ -73,11 +76,13 @@ def check():
             return False, "15 s after the handover: " + line
         x.plant.out = set()
         x.links.heal(reset=True)
-        x.links.set([("a", "b"), ("b", "a")], delay=0.3)
+        x.links.set([("a", "b"), ("b", "a")], delay=DELAY_S)
         if STOP:
             x.boot(old)
         x.wait_in_step(old)
         old, new = new, old
+    if NEAR and not moved:
+        raise Stuck("no handover ended")
     return True, f"{moved} of {TRIES} handovers ended, and brought no rows back"
 
 
