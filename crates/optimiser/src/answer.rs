@@ -144,6 +144,7 @@ impl Answer {
         };
         let Shortages {
             all: shortages,
+            worsened,
             unforeseen,
             unchecked,
         } = shortages(day, areas, &best, haste);
@@ -211,7 +212,7 @@ impl Answer {
             security,
             losses,
             flooded,
-            shortages: worst_by_branch(shortages.clone()),
+            shortages: worst_by_branch([shortages.clone(), worsened].concat()),
             every_shortage: shortages,
             lack: Lack {
                 voltages_pu: 0.0,

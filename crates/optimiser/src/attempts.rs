@@ -87,7 +87,7 @@ impl Attempts<'_> {
         }
         let mut first = self.once(&roomy, Effort::Trial, haste);
         // Room on branches comes before room in voltages.
-        if !first.shortages.is_empty() && !first.is_only_flooded() {
+        if !first.every_shortage.is_empty() && !first.is_only_flooded() {
             let other = Haste::Some.solve_before(haste, |haste| {
                 let start = first.start.as_ref();
                 let resumed = start.and_then(|it| it.with_margins(self, &plain, haste));

@@ -77,7 +77,7 @@ impl Edited {
                     misses: &misses[some.clone()],
                 };
                 for (period, strains) in some.zip(audit.branches(crew, &|| true)) {
-                    let found = strains.found.iter();
+                    let found = strains.found.iter().chain(&strains.worsened);
                     shortages.extend(found.map(|it| it.named(grid, rules, period as u32)));
                 }
                 needs.extend(audit.voltages(crew));

@@ -14,9 +14,18 @@ use crate::{GridState, Outcome, Outlook, Transmission};
 /// A smaller surplus may only be an unfinished solve's.
 const LEAST_MW: f64 = 1.0;
 
-pub fn is_flooded(grid: &Transmission, outlook: &Outlook, state: &GridState) -> bool {
+fn surplus_mw(state: &GridState) -> f64 {
     let unserved = (state.breaches.iter()).filter(|it| it.kind == Kind::UnservedP);
-    let surplus = -unserved.map(|it| it.excess).sum::<f64>() - LEAST_MW;
+    -unserved.map(|it| it.excess).sum::<f64>()
+}
+
+/// Whether no bus is short beside that. Early in a solve, many are.
+pub fn is_plainly_flooded(grid: &Transmission, outlook: &Outlook, state: &GridState) -> bool {
+    is_flooded(grid, outlook, state) && state.violations.unserved_mw < surplus_mw(state) + LEAST_MW
+}
+
+pub fn is_flooded(grid: &Transmission, outlook: &Outlook, state: &GridState) -> bool {
+    let surplus = surplus_mw(state) - LEAST_MW;
     let running = (0..state.generation.len()).filter(|row| grid.runs(*row, outlook));
     let room = |row: usize| state.generation[row].re - outlook.output_range(grid.case(), row)[0];
     surplus > 0.0 && surplus > running.map(|row| room(row).max(0.0)).sum()

@@ -173,7 +173,7 @@ pub struct Outcome {
     pub(crate) flooded: BTreeSet<usize>,
     /// Each branch that lacks room for the areas' misses, from the worst.
     pub shortages: Vec<Shortage>,
-    /// Those of every period and contingency.
+    /// Those of every period and contingency, where the setpoints themselves keep the rating.
     pub(crate) every_shortage: Vec<Shortage>,
     /// What each period's branches need, if the solve didn't foresee one of those.
     pub(crate) unforeseen: Vec<Needs>,

@@ -19,7 +19,7 @@ const CURVATURE: [f64; 2] = [1.15, 1.25];
 /// So many of each branch's trips are tried first, and the others only if they could be worse.
 const TRIED_FIRST: usize = 3;
 
-/// A branch that keeps its rating at the setpoints, but not at some miss.
+/// A branch that passes its rating at some miss.
 #[derive(Clone, Copy, Debug)]
 pub struct Strain {
     pub place: usize,
@@ -32,8 +32,10 @@ pub struct Strain {
 
 #[derive(Clone, Default)]
 pub struct Strains {
-    /// Among them is each branch's worst.
+    /// Those that keep it at the setpoints. Among them is each branch's worst.
     pub found: Vec<Strain>,
+    /// Overloads of the intact grid that a miss makes worse. They are only reported, since no solve could win them room.
+    pub worsened: Vec<Strain>,
     /// The contingencies that there was no time for.
     pub unchecked: Vec<usize>,
 }
@@ -128,6 +130,9 @@ impl<'a> Island<'a> {
         }
         for strain in self.settle(doubtful) {
             self.most.insert(strain.place, strain.worst);
+            if strain.planned > SECURE * strain.rating && strain.worst > SECURE * strain.planned {
+                self.all.worsened.push(strain);
+            }
         }
     }
 
@@ -259,7 +264,7 @@ impl<'a> Island<'a> {
                 ..*it
             }));
         }
-        // One that is overloaded even at the setpoints has an alarm of its own.
+        // A trip that overloads one even at the setpoints has an alarm of its own.
         let is_strained = |it: &&Strain| (it.planned..it.worst).contains(&(SECURE * it.rating));
         self.all.found.extend(settled.iter().filter(is_strained));
         settled

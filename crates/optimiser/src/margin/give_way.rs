@@ -39,7 +39,8 @@ pub fn where_harmless(
     if first.is_none() && haste() > Haste::None {
         let bare = without(haste);
         let with = |haste: Hurry| solve(&margins, Effort::Trial, haste);
-        let with = (!bare.shortages.is_empty()).then(|| Haste::Spent.solve_before(haste, with));
+        let with =
+            (!bare.every_shortage.is_empty()).then(|| Haste::Spent.solve_before(haste, with));
         return (with
             .flatten()
             .filter(|it| harmed_periods(it, &bare).is_empty()))

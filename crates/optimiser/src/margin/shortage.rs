@@ -6,7 +6,7 @@ use summary::Shortage;
 
 use super::Margin;
 use super::sums::{ALLOWANCE, stated};
-use crate::audit::{Audit, Strain};
+use crate::audit::{Audit, Strain, Strains};
 use crate::conditions::Conditions;
 use crate::day::{Candidate, Day};
 use crate::flood::is_flooded;
@@ -26,6 +26,8 @@ pub struct Needs {
 pub struct Shortages {
     /// In every period.
     pub all: Vec<Shortage>,
+    /// The same for branches that are overloaded even at the setpoints.
+    pub worsened: Vec<Shortage>,
     /// Each period's, if the solve had not foreseen one of those.
     pub unforeseen: Vec<Needs>,
     /// By period, the contingencies that there was no time for.
@@ -55,13 +57,17 @@ pub fn shortages(day: &Day, areas: &[Area], schedule: &Candidate, haste: Hurry) 
     });
     let periods = periods().zip(&news);
     let periods = periods.filter(|_| news.iter().any(|it| !it.is_empty()));
+    let named = |some: fn(&Strains) -> &[Strain]| {
+        Vec::from_iter((0..).zip(&strains).flat_map(|(period, strains)| {
+            (some(strains).iter()).map(move |it| it.named(grid, rules, period))
+        }))
+    };
     Shortages {
         unforeseen: day.crew.map(periods, |(((outlook, state), _), news)| {
             needs(day, outlook, state, news)
         }),
-        all: Vec::from_iter((0..).zip(&strains).flat_map(|(period, strains)| {
-            (strains.found.iter()).map(move |it| it.named(grid, rules, period))
-        })),
+        all: named(|it| &it.found),
+        worsened: named(|it| &it.worsened),
         unchecked: strains.into_iter().map(|it| it.unchecked).collect(),
     }
 }

@@ -5,9 +5,12 @@ use grid::Complex;
 use super::dispatch::{AFRESH_MW, Solved, Warm, keep_better};
 use super::{Dispatch, GridIterate, Model};
 use crate::conditions::Conditions;
+use crate::flood::is_plainly_flooded;
 use crate::{Haste, Hurry};
 
 const MOST_STEPS: usize = 100;
+/// A rough solve stops after so many if its period is [flooded](crate::flood), since that never settles.
+const FLOODED_STEPS: usize = 30;
 /// It looks this often whether it is still wanted.
 const STEPS_A_LOOK: usize = 10;
 /// The first barriers to try, in MW at the dearest price. The first suits a grid that can meet its
@@ -66,7 +69,11 @@ impl<'a, 'o> Bold<'a, 'o> {
 
     /// Steps until it is solved, or the gap is within this share of the cost. Returns whether it got there.
     pub fn approach(&mut self, share: f64, haste: Hurry) -> bool {
-        while self.steps < MOST_STEPS {
+        self.approach_within(MOST_STEPS, share, haste)
+    }
+
+    fn approach_within(&mut self, most_steps: usize, share: f64, haste: Hurry) -> bool {
+        while self.steps < most_steps {
             if self.steps.is_multiple_of(STEPS_A_LOOK) && haste() == Haste::Cancelled {
                 break;
             }
@@ -135,9 +142,22 @@ impl<'a, 'o> Bold<'a, 'o> {
         }
     }
 
-    /// Takes checked steps only if it doesn't balance without them.
+    /// Takes checked steps only if it doesn't balance without them, since they can cost a hundred ordinary solves.
     pub fn roughly(mut self, haste: Hurry) -> Dispatch {
-        self.approach(0.0, haste);
+        let (grid, outlook) = (self.period.model.grid, self.outlook);
+        let mut is_solved = false;
+        for most in (FLOODED_STEPS..=MOST_STEPS).step_by(STEPS_A_LOOK) {
+            is_solved = self.approach_within(most, 0.0, haste);
+            if is_solved
+                || haste() == Haste::Cancelled
+                || is_plainly_flooded(grid, outlook, &self.period.state())
+            {
+                break;
+            }
+        }
+        if !is_solved && self.period.is_concave() && haste() < Haste::Cancelled {
+            self.period.come_to_rest();
+        }
         let found = self.period.dispatch();
         if found.is_balanced || haste() == Haste::Cancelled {
             return found;

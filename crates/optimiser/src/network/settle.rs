@@ -19,8 +19,26 @@ const MOST_REVIEWS: usize = 4;
 const MOST_POLISHING_STEPS: usize = 8;
 /// A short one multiplies the damping by this.
 const POLISHING_DAMPING: f64 = 5.0;
+/// Coming to rest begins with this damping, as a share of the prices, and doubles it with each step.
+const RESTING_DAMPING: f64 = 0.3;
+const MOST_RESTING_STEPS: usize = 30;
 
 impl GridIterate<'_> {
+    /// Balances it near where it is, however far that is from an optimum. Where losses pay, steps
+    /// that are free to move the voltages go on finding more, and never balance.
+    pub(super) fn come_to_rest(&mut self) {
+        let barrier = self.barrier();
+        self.least_damping = RESTING_DAMPING * self.price_level();
+        for _ in 0..MOST_RESTING_STEPS {
+            if self.is_balanced() {
+                break;
+            }
+            self.centre(barrier);
+            self.least_damping *= 2.0;
+        }
+        self.least_damping = 0.0;
+    }
+
     /// Balances it around these exchanges, if a few steps will do it.
     pub fn settle(&self, exchanges: &[Complex], barrier: f64) -> Option<Dispatch> {
         Some(Self::balanced(|| self.held(exchanges), barrier)?.dispatch())

@@ -18,6 +18,7 @@ mod monolithic;
 mod plans;
 mod ramps;
 mod roles;
+mod rough;
 mod secure;
 mod seeded;
 mod sets;

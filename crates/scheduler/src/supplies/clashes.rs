@@ -45,8 +45,8 @@ impl Supplies<'_> {
         let mut best = loop {
             match solve(self, usize::MAX) {
                 Some(it) if self.give_up_missed(&it, &is_flexible) => has_clashed = true,
-                Some(it) if !it.violations.is_none() && searches.next().is_some() => {
-                    match self.without_culprit(&it, |it| solve(it, usize::MAX)) {
+                Some(it) if is_strained(&it) && searches.next().is_some() => {
+                    match self.without_culprit(|it| solve(it, usize::MAX)) {
                         Some(fewer) => (*self, has_clashed) = (fewer, true),
                         None => break it,
                     }
@@ -109,31 +109,35 @@ impl Supplies<'_> {
         is_any
     }
 
-    /// A solve may keep every supply by breaking another limit. If this one has, it finds by halving a bus whose supplies do that.
-    fn without_culprit(
-        &self,
-        found: &Outcome,
-        solve: impl Fn(&Self) -> Option<Outcome>,
-    ) -> Option<Self> {
+    /// A solve may keep every supply by [straining](is_strained) the grid. If that ends without them, this finds
+    /// by halving a bus whose supplies do it.
+    fn without_culprit(&self, solve: impl Fn(&Self) -> Option<Outcome>) -> Option<Self> {
         let rows = Vec::from_iter(BTreeSet::from_iter(self.each().map(|it| it.1)));
-        let without = |rows: &[usize]| {
+        // The areas keep their sets, or a supply would be blamed for what a fallback's exchange gains.
+        let is_strained_without = |rows: &[usize]| {
             let mut fewer = self.clone();
             for (area, ..) in self.each().filter(|it| rows.contains(&it.1)) {
-                fewer.causes[area] = Some(UNKEPT);
+                fewer.ranges[area] = None;
             }
-            fewer
+            solve(&fewer).map(|it| is_strained(&it))
         };
-        let bare = solve(&without(&rows)).filter(|it| !it.gives_way_to(found))?;
+        if rows.is_empty() || is_strained_without(&rows)? {
+            return None;
+        }
         // The first so many buses' supplies do no harm, and the first so many do.
         let (mut harmless, mut harmful) = (0, rows.len());
         while harmful > harmless + 1 {
             let middle = harmless.midpoint(harmful);
-            match bare.gives_way_to(&solve(&without(&rows[middle..]))?) {
-                true => harmless = middle,
-                false => harmful = middle,
+            match is_strained_without(&rows[middle..])? {
+                false => harmless = middle,
+                true => harmful = middle,
             }
         }
-        Some(without(rows.get(harmless..harmful)?))
+        let mut fewer = self.clone();
+        for (area, ..) in self.each().filter(|it| it.1 == rows[harmless]) {
+            fewer.causes[area] = Some(UNKEPT);
+        }
+        Some(fewer)
     }
 
     /// Whether it shares a voltage with its bus's limits, and with all that are kept there.
@@ -146,6 +150,11 @@ impl Supplies<'_> {
             .chain([bus]);
         others.all(|it| it[0].max(range[0]) <= it[1].min(range[1]) + ROUNDING_PU)
     }
+}
+
+/// Whether it passes a voltage limit or lacks reactive power. An overload is no sign of a clash, since a higher voltage lessens nearly any.
+fn is_strained(outcome: &Outcome) -> bool {
+    outcome.violations.voltage_pu > 0.0 || outcome.violations.unserved_mvar > 0.0
 }
 
 /// Supplies that only just fit in the first period clash in others. There a bus is asked for its supplies only if they can be kept with

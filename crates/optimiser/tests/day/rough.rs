@@ -1,0 +1,109 @@
+//! The last resort must be quick on any day.
+
+use std::time::Duration;
+
+use flexgate_optimiser::{Ending, Haste, Leads, Outcome, Outlook, Transmission, schedule_roughly};
+use grid::Complex;
+use grid::matpower::{Branch, Bus, Case, Generator};
+
+use crate::ac::check_stated_violations;
+use crate::by_hand::{pair, plant};
+use crate::fleet::Fleet;
+
+const BUSES: usize = 500;
+const LOADS: [f64; 12] = [
+    0.663, 1.023, 0.916, 0.832, 0.644, 0.89, 0.949, 0.705, 0.784, 0.78, 0.7, 0.895,
+];
+
+/// A plant must give 23 MW, and 44 MW are fed in beside it. Most of the buses are on idle spurs.
+fn spurred(load_mw: f64) -> Fleet {
+    let bus = |at: usize| Bus {
+        id: at as u64 + 1,
+        load: Complex::new(load_mw, 10.0) * f64::from(at == 1),
+        v_min: 0.95,
+        v_max: 1.06,
+        ..Bus::default()
+    };
+    let line = |(from, to, r, x, rate_mva)| Branch {
+        from,
+        to,
+        impedance: Complex::new(r, x),
+        rate_mva,
+        in_service: true,
+        ..Branch::default()
+    };
+    let mesh = [
+        (0, 1, 0.011, 0.048, 258.0),
+        (0, 2, 0.019, 0.262, 217.0),
+        (2, 1, 0.026, 0.148, 230.0),
+        (2, 1, 0.005, 0.07, 285.0),
+        (0, 1, 0.102, 0.299, 120.0),
+    ];
+    let root = |at: usize| if at < 42 { 0 } else { 3 + (at + 1) % 39 };
+    let spurs = (3..BUSES).map(|at| (root(at), at, 0.002, 0.02, 100.0));
+    let unit = |(bus, p_min, p_max, mvar, price): (usize, f64, f64, f64, f64)| Generator {
+        p_min,
+        q_min: -mvar,
+        q_max: mvar,
+        ..plant(bus, p_max, price)
+    };
+    let units = [
+        (0, 0.0, 480.0, 300.0, 30.0),
+        (0, 23.0, 115.0, 300.0, 66.0),
+        (2, 0.0, 100.0, 5.0, 38.0),
+        (2, 44.0, 44.0, 0.0, 0.0),
+    ];
+    Fleet {
+        case: Case {
+            base_mva: 100.0,
+            buses: (0..BUSES).map(bus).collect(),
+            generators: units.map(unit).into(),
+            branches: mesh.into_iter().chain(spurs).map(line).collect(),
+            ..Case::default()
+        },
+        outlooks: LOADS.map(Outlook::intact).into(),
+        members: Vec::new(),
+        ..pair(0.0, &[])
+    }
+}
+
+/// How long this thread has run.
+fn cpu_time() -> Duration {
+    let stat = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    Duration::from_nanos(stat.split(' ').next().unwrap().parse().unwrap())
+}
+
+fn rough(fleet: &Fleet) -> (Outcome, Duration) {
+    let grid = Transmission::new("", fleet.case.clone()).unwrap();
+    let (leads, before, haste) = (Leads::default(), cpu_time(), &|| Haste::Overdue);
+    let outcome = schedule_roughly(&leads, &grid, &fleet.rules, &fleet.outlooks, &[], 1, haste);
+    let took = cpu_time() - before;
+    assert_ne!(outcome.ending, Ending::Failed, "{outcome}");
+    check_stated_violations(fleet, &outcome).unwrap();
+    (outcome, took)
+}
+
+/// With checked steps, the first two took 60 to 200 times as long.
+#[test]
+fn a_rough_schedule_of_a_surplus_or_a_shortage_is_true_and_takes_a_few_ordinary_ones() {
+    for has_ramps in [false, true] {
+        let day = |load_mw: f64| match has_ramps {
+            true => spurred(load_mw).with_ramps(0.2),
+            false => spurred(load_mw),
+        };
+        let ordinary = day(120.0);
+        let ordinary = (0..10).map(|_| rough(&ordinary).1).sum::<Duration>() / 10;
+        for load_mw in [10.0, 46.0, 70.0, 2000.0] {
+            let (outcome, took) = rough(&day(load_mw));
+            let times = took.div_duration_f64(ordinary);
+            println!("{load_mw} MW, {has_ramps}: {times:.1} times");
+            // With no losses, so much would be left over in the lightest period.
+            let (left_mw, most_mw) = (outcome.violations.unserved_mw, 67.0 - 0.644 * load_mw);
+            assert!(
+                left_mw > 10.0 && (left_mw < most_mw + 2.0 || most_mw < 0.0),
+                "{outcome}"
+            );
+            assert!(times < 25.0, "{load_mw} MW, {has_ramps}: {times:.1} times");
+        }
+    }
+}
