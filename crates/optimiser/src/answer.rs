@@ -6,7 +6,7 @@ use grid::{Complex, PERIOD_HOURS};
 use summary::Costs;
 
 use crate::day::{Candidate, Day};
-use crate::flood::flooded;
+use crate::flood::{flooded, is_poor_trade};
 use crate::incumbent::SAVINGS_LEFT;
 use crate::margin::{Lack, Margins, Shortages, shortages, true_cost, worst_by_branch};
 use crate::network::Model;
@@ -63,8 +63,8 @@ impl Answer {
     }
 
     /// Takes a strict solve's schedule if it has clearly less violation, and otherwise only its proof.
-    pub fn consider(&mut self, strict: Found, model: &Model, ordinary: &Model, is_afar: bool) {
-        let own = &mut self.found;
+    pub fn consider(&mut self, strict: Found, model: &Model, day: &Day, is_afar: bool) {
+        let (own, ordinary) = (&mut self.found, &day.model);
         own.steps += strict.steps;
         own.rounds += strict.rounds;
 
@@ -73,7 +73,10 @@ impl Answer {
         let best = strict.best.repriced(model, ordinary);
         // A distant dispatch can move a violation to where the published figures show more of it.
         let is_distant = is_afar && own.best.is_balanced;
-        if !best.violates_less_than(&own.best) || is_distant && best.shows_more_than(&own.best) {
+        if !best.violates_less_than(&own.best)
+            || is_poor_trade(day, &own.best, &best)
+            || is_distant && best.shows_more_than(&own.best)
+        {
             self.is_violation_proven |= is_proven && !is_distant;
             return;
         }

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use summary::Kind;
 
 use crate::day::{Candidate, Day};
+use crate::network::CLEAR_SHARE;
 use crate::{GridState, Outcome, Outlook, Transmission};
 
 /// A smaller surplus may only be an unfinished solve's.
@@ -44,6 +45,22 @@ pub fn is_only_flooded(day: &Day, schedule: &Candidate) -> bool {
     schedule.is_balanced
         && !flooded.is_empty()
         && periods.all(|(at, it)| it.is_lawful() || flooded.contains(&at))
+}
+
+/// Whether `other` only loses a little more of a flood, and leaves the other periods less secure for it.
+pub fn is_poor_trade(day: &Day, own: &Candidate, other: &Candidate) -> bool {
+    let flooded = flooded(day, own);
+    let insecurity = |schedule: &Candidate| {
+        let others = schedule
+            .periods
+            .iter()
+            .enumerate()
+            .filter(|it| !flooded.contains(&it.0));
+        others.map(|it| it.1.insecurity).sum::<f64>()
+    };
+    is_only_flooded(day, own)
+        && other.penalty() > (1.0 - CLEAR_SHARE) * own.penalty()
+        && insecurity(other) > insecurity(own)
 }
 
 impl Outcome {

@@ -352,7 +352,7 @@ fn lessen_violation(
                 Warm { is_exact, ..warm },
                 haste,
             );
-            answer.consider(found, &strict.model, ordinary, round > 0);
+            answer.consider(found, &strict.model, day, round > 0);
             if round > 0 || answer.is_solved() || further() > Haste::None {
                 break;
             }
