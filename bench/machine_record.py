@@ -19,6 +19,7 @@ import time
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 SAMPLE_S, SAMPLES_A_WEIGHING = 0.2, 15
 KEPT = ("op", "area", "cycle", "event", "target", "tie", "ties", "version", "start", "schedule_id")
@@ -87,12 +88,21 @@ def load(out: Path, process: str | None = None) -> None:
             time.sleep(SAMPLE_S)
 
 
+def history_lines(file: Path) -> list[dict[str, Any]]:
+    """Without what a power cut tore, or the claims that a waiting copy makes every second."""
+    lines = []
+    for text in file.read_text(errors="replace").splitlines():
+        with suppress(ValueError):
+            lines.append(json.loads(text.rpartition("\0")[2]))
+    claims = {it["call"] for it in lines if it.get("op") == "withdraw" and "start" in it}
+    refused = {it["call"] for it in lines if it.get("outcome") == "refused"} & claims
+    return [it for it in lines if it["call"] not in refused]
+
+
 def calls(out: Path, history: str) -> None:
     found: dict[str, dict[str, object]] = {}
     for file in Path(history).glob("*.jsonl"):
-        # A process that was killed may have left half a line.
-        for text in filter(lambda it: it.endswith("}"), file.read_text().splitlines()):
-            line = json.loads(text)
+        for line in history_lines(file):
             call = found.setdefault(f"{file.name} {line['call']}", {})
             call["sent" if "op" in line else "answered"] = line["at_ns"] / 1e9
             call.update((key, line[key]) for key in KEPT + KEPT_OF_ANSWERS if key in line)

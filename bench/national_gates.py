@@ -6,9 +6,8 @@ their histories together in that folder, for `flexgate recheck` beside the read-
 """
 
 import argparse
+import gzip
 import json
-import subprocess
-import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
@@ -97,12 +96,10 @@ def join(folders: list[Path], out: Path) -> None:
     """An area of a pool has a history on each machine that has run it."""
     (out / "history").mkdir(parents=True)
     for folder in folders:
-        with tempfile.TemporaryDirectory() as own:
-            subprocess.run(["tar", "-C", own, "-xf", folder / "history.tar.zst"], check=True)
-            for file in Path(own, "history").glob("*.jsonl"):
-                lines = [it for it in file.read_bytes().splitlines() if it.endswith(b"}")]
-                with (out / "history" / file.name).open("ab") as joined:
-                    joined.writelines(it + b"\n" for it in lines)
+        with gzip.open(folder / "history.jsonl.gz", "rt") as history:
+            for name, lines in map(json.loads, history):
+                with (out / "history" / name).open("a") as joined:
+                    joined.writelines(json.dumps(it) + "\n" for it in lines)
 
 
 def main() -> None:

@@ -7,7 +7,7 @@
     conduct         closes the gates that wait, and switches the ties
     await CYCLE S   returns S seconds after that cycle opened, to time a fault
     read-back       on the conductor, once the last results are in, for `flexgate recheck`
-    collect HOST    puts the machine's calls, logs and history in RECORDS
+    collect         puts the machine's calls, logs and history in RECORDS
     stop            ends what `start` started
 
 Machines don't talk to each other: each learns from the registry when a cycle opened. It runs the
@@ -15,6 +15,7 @@ Machines don't talk to each other: each learns from the registry when a cycle op
 """
 
 import argparse
+import gzip
 import json
 import os
 import re
@@ -266,15 +267,15 @@ class Day:
         servers = f"replica {status['leader']} led, and {status['active_scheduler']} was active"
         print(f"cycle {status['exchange']['cycle']['number']} opened at {opened:.1f}: {servers}")
 
-    def collect(self, host: str) -> None:
+    def collect(self) -> None:
         machine_record.calls(self.records, str(self.run / "history"))
         with (self.records / "processes.log").open("wb") as joined:
             for log in self.run.glob("cluster/*/log"):
                 named = f"{log.parent.name} ".encode()
                 joined.writelines(named + it for it in log.read_bytes().splitlines(keepends=True))
-        (self.records / "host").write_text(host)
-        tar = ["tar", "-C", self.run, "--zstd", "-cf", self.records / "history.tar.zst", "history"]
-        subprocess.run(tar, check=False)
+        with gzip.open(self.records / "history.jsonl.gz", "wt", compresslevel=4) as history:
+            for file in self.run.glob("history/*.jsonl"):
+                print(json.dumps([file.name, machine_record.history_lines(file)]), file=history)
 
 
 def main() -> None:
@@ -289,7 +290,9 @@ def main() -> None:
     match args.step:
         case ["prepare"]:
             day.prepare()
-        case ["start" | "feed" | "collect" as step, host]:
+        case ["collect"]:
+            day.collect()
+        case ["start" | "feed" as step, host]:
             getattr(day, step)(host)
         case ["form"]:
             subprocess.run(day.spread("form"), check=True)
