@@ -32,9 +32,10 @@ def without_news(calls: dict[str, list[Row]], gates: list[float]) -> list[Row]:
     excuses = Counter((area, sum(gate < at for gate in gates)) for at, area in news)
     found = []
     for call in sorted(calls["withdraw"], key=lambda it: it["sent"]):
-        key = call["area"], sum(gate < call["sent"] for gate in gates)
-        excuses[key] -= "start" not in call
-        found += [call] * (excuses[key] < 0 and "start" not in call)
+        if "start" not in call and call.get("outcome") == "ok":
+            key = call["area"], sum(gate < call["sent"] for gate in gates)
+            excuses[key] -= 1
+            found += [call] * (excuses[key] < 0)
     return found
 
 
