@@ -1,0 +1,9 @@
+# late-takeover-brings-edited-schedule
+
+State: open. Rank 2.
+
+- **Found by:** a model developer, in [the national day](../national-day.md). It was seen once.
+- **How it showed:** A machine of the pool lost power at the gate, and its 158 areas were taken over 6 to 9 s later. The schedule came after 87 s, as an edit: up to 1,772 MW out of balance, and with no contingency checked.
+- **Cause, from the logs:** The schedulers began again at once for the first takeovers, at 7 s. They learnt of the last 60 only at 60 s, when publishing was refused. The standby's drafts had been refused for those areas from 28 s on. With [so slow a solve](national-gate-solves-three-times.md), too little time was left for another.
+- **Tried:** Nothing yet.
+- **Test:** None.
