@@ -11,66 +11,46 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 
 | bug | rank | state |
 | --- | --- | --- |
-| [gate-starved-by-small-calls](gate-starved-by-small-calls.md) | 1 | open |
-| [retries-keep-registry-down](retries-keep-registry-down.md) | 1 | open |
-| [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 2 | open |
-| [curves-alone-refuse-area](curves-alone-refuse-area.md) | 2 | open |
-| [cut-list-disputes-revision](cut-list-disputes-revision.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 2 | open |
-| [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | open |
-| [moved-section-is-paid](moved-section-is-paid.md) | 2 | open |
+| [late-takeover-brings-edited-schedule](late-takeover-brings-edited-schedule.md) | 2 | open |
+| [later-surplus-unsecures-first-period](later-surplus-unsecures-first-period.md) | 2 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 2 | open |
 | [narrow-supplies-slow-solve](narrow-supplies-slow-solve.md) | 2 | open |
-| [order-shown-as-saving](order-shown-as-saving.md) | 2 | open |
 | [outage-waits-for-withdrawn-case](outage-waits-for-withdrawn-case.md) | 2 | open |
-| [override-lowers-incarnation](override-lowers-incarnation.md) | 2 | open |
-| [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 2 | open |
-| [reading-discards-coarse-summary](reading-discards-coarse-summary.md) | 2 | open |
+| [override-misses-absent-copy](override-misses-absent-copy.md) | 2 | open |
 | [restart-in-outage-loses-to-older-list](restart-in-outage-loses-to-older-list.md) | 2 | open |
-| [restart-in-storm-stalls-summaries](restart-in-storm-stalls-summaries.md) | 2 | open |
-| [restored-pool-waits-for-no-standby](restored-pool-waits-for-no-standby.md) | 2 | open |
-| [room-is-loose](room-is-loose.md) | 2 | open |
-| [room-omits-unused-energy](room-omits-unused-energy.md) | 2 | open |
-| [rotation-strands-returning-copy](rotation-strands-returning-copy.md) | 2 | open |
-| [saturated-machine-stalls-areas](saturated-machine-stalls-areas.md) | 2 | open |
-| [schedule-beats-own-bound](schedule-beats-own-bound.md) | 2 | open |
+| [rooftops-refuse-area](rooftops-refuse-area.md) | 2 | open |
+| [second-late-switch-is-dropped](second-late-switch-is-dropped.md) | 2 | open |
 | [set-clock-ages-fresh-input](set-clock-ages-fresh-input.md) | 2 | open |
 | [starved-scheduler-skips-cycle](starved-scheduler-skips-cycle.md) | 2 | open |
 | [ties-in-disorder-falsify-fallback](ties-in-disorder-falsify-fallback.md) | 2 | open |
-| [tilted-charger-ends-summaries](tilted-charger-ends-summaries.md) | 2 | open |
-| [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | open |
-| [zigzag-curve-refuses-area](zigzag-curve-refuses-area.md) | 2 | open |
+| [tolerance-curtails-wind](tolerance-curtails-wind.md) | 2 | open |
+| [wrong-reading-pays-held-energy-again](wrong-reading-pays-held-energy-again.md) | 2 | open |
 | [backup-of-ca-locks-out](backup-of-ca-locks-out.md) | 3 | open |
-| [both-open-keeps-dispute](both-open-keeps-dispute.md) | 3 | open |
 | [check-takes-an-hour](check-takes-an-hour.md) | 3 | open |
+| [confirmed-leap-keeps-early-periods](confirmed-leap-keeps-early-periods.md) | 3 | open |
 | [congested-day-solved-five-times](congested-day-solved-five-times.md) | 3 | open |
 | [console-words-mislead](console-words-mislead.md) | 3 | open |
 | [curve-bend-halves-range](curve-bend-halves-range.md) | 3 | open |
 | [curves-shrink-weak-sets](curves-shrink-weak-sets.md) | 3 | open |
 | [cycle-misses-speed-targets](cycle-misses-speed-targets.md) | 3 | open |
-| [drain-waits-for-registry](drain-waits-for-registry.md) | 3 | open |
 | [feasible-plan-left-out](feasible-plan-left-out.md) | 3 | open |
 | [fetched-inputs-lack-used-forecast](fetched-inputs-lack-used-forecast.md) | 3 | open |
 | [half-cut-follower-holds-up-writes](half-cut-follower-holds-up-writes.md) | 3 | open |
 | [hung-copy-gets-opposite-orders](hung-copy-gets-opposite-orders.md) | 3 | open |
 | [hung-follower-delays-results](hung-follower-delays-results.md) | 3 | open |
 | [idle-areas-stay-with-limping-replica](idle-areas-stay-with-limping-replica.md) | 3 | open |
-| [idle-study-holds-up-outputs](idle-study-holds-up-outputs.md) | 3 | open |
-| [large-put-keeps-memory](large-put-keeps-memory.md) | 3 | open |
+| [large-fleet-stays-on-hung-replica](large-fleet-stays-on-hung-replica.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
 | [memory-passes-bound-on-five-replicas](memory-passes-bound-on-five-replicas.md) | 3 | open |
-| [miss-is-never-audited](miss-is-never-audited.md) | 3 | open |
-| [move-makes-renewal-cry-theft](move-makes-renewal-cry-theft.md) | 3 | open |
+| [miss-overstates-q](miss-overstates-q.md) | 3 | open |
+| [national-gate-solves-three-times](national-gate-solves-three-times.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
-| [new-certificate-strands-copy](new-certificate-strands-copy.md) | 3 | open |
-| [no-archive-by-default](no-archive-by-default.md) | 3 | open |
-| [note-ahead-holds-successor](note-ahead-holds-successor.md) | 3 | open |
+| [paced-feed-gaps-handover](paced-feed-gaps-handover.md) | 3 | open |
 | [plain-sets-shrank](plain-sets-shrank.md) | 3 | open |
 | [plan-curtails-curve-plant](plan-curtails-curve-plant.md) | 3 | open |
-| [pool-messages-mislead](pool-messages-mislead.md) | 3 | open |
 | [q-ramp-between-cycles-unsaid](q-ramp-between-cycles-unsaid.md) | 3 | open |
-| [recover-loses-its-folder](recover-loses-its-folder.md) | 3 | open |
 | [replay-blames-right-outputs](replay-blames-right-outputs.md) | 3 | open |
 | [rerouted-replica-limps-for-ever](rerouted-replica-limps-for-ever.md) | 3 | open |
 | [responses-overstate-error](responses-overstate-error.md) | 3 | open |
@@ -81,14 +61,10 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [street-grids-overstate-miss](street-grids-overstate-miss.md) | 3 | open |
 | [takeover-passes-15-s](takeover-passes-15-s.md) | 3 | open |
 | [thin-leader-delays-gate](thin-leader-delays-gate.md) | 3 | open |
-| [two-clocks-tie](two-clocks-tie.md) | 3 | open |
-| [upgrade-invents-rival-lists](upgrade-invents-rival-lists.md) | 3 | open |
+| [two-clocks-tie](two-clocks-tie.md) | 3 | open, and no fix is possible |
 | [weak-network-wastes-stores](weak-network-wastes-stores.md) | 3 | open |
+| [wipe-lets-stuck-gauge-idle-all](wipe-lets-stuck-gauge-idle-all.md) | 3 | open |
 | [worst-area-too-cautious](worst-area-too-cautious.md) | 3 | open |
-| [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | ended |
-| [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | an upgrade step |
-| [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | an upgrade step |
-| [late-commit-publishes](late-commit-publishes.md) | 3 | a limit |
 | [abandoned-put-by-fast-meter](abandoned-put-by-fast-meter.md) | 1 | fixed |
 | [abandoned-put-undoes-charge-correction](abandoned-put-undoes-charge-correction.md) | 1 | fixed |
 | [abandoned-put-undoes-later-delivery](abandoned-put-undoes-later-delivery.md) | 1 | fixed |
@@ -113,6 +89,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [band-ends-pass-exchange-limit](band-ends-pass-exchange-limit.md) | 1 | fixed |
 | [band-swing-overloads-grid](band-swing-overloads-grid.md) | 1 | fixed |
 | [blocked-controller](blocked-controller.md) | 1 | fixed |
+| [brief-outage-counts-as-held](brief-outage-counts-as-held.md) | 1 | fixed |
 | [bus-number-follows-open-line](bus-number-follows-open-line.md) | 1 | fixed |
 | [busy-feed-starves-solve](busy-feed-starves-solve.md) | 1 | fixed |
 | [buyer-rewrites-sellers-payments](buyer-rewrites-sellers-payments.md) | 1 | fixed |
@@ -173,6 +150,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [down-over-gate-drops-running](down-over-gate-drops-running.md) | 1 | fixed |
 | [drill-deletes-users-files](drill-deletes-users-files.md) | 1 | fixed |
 | [dropped-area-loses-declared-miss](dropped-area-loses-declared-miss.md) | 1 | fixed |
+| [dropped-row-keeps-old-unit](dropped-row-keeps-old-unit.md) | 1 | fixed |
 | [dropped-set-overloads-grid](dropped-set-overloads-grid.md) | 1 | fixed |
 | [early-machine-sets-the-time](early-machine-sets-the-time.md) | 1 | fixed |
 | [early-restore-undone](early-restore-undone.md) | 1 | fixed |
@@ -191,6 +169,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [failed-read-never-retried](failed-read-never-retried.md) | 1 | fixed |
 | [failed-revoke-leaves-note](failed-revoke-leaves-note.md) | 1 | fixed |
 | [failed-sync-counts-as-saved](failed-sync-counts-as-saved.md) | 1 | fixed |
+| [fallback-drops-room-for-curves](fallback-drops-room-for-curves.md) | 1 | fixed |
 | [fallen-forecast-gets-200](fallen-forecast-gets-200.md) | 1 | fixed |
 | [fan-in-starves-schedulers](fan-in-starves-schedulers.md) | 1 | fixed |
 | [fast-clock-outranks-newer-input](fast-clock-outranks-newer-input.md) | 1 | fixed |
@@ -211,6 +190,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [force-join-hangs-cluster](force-join-hangs-cluster.md) | 1 | fixed |
 | [forced-removed-replica-forks](forced-removed-replica-forks.md) | 1 | fixed |
 | [forecast-with-rising-load-stops-area](forecast-with-rising-load-stops-area.md) | 1 | fixed |
+| [foreseen-move-hides-miss](foreseen-move-hides-miss.md) | 1 | fixed |
 | [forged-day-proved](forged-day-proved.md) | 1 | fixed |
 | [former-cluster-returns](former-cluster-returns.md) | 1 | fixed |
 | [found-file-misordered](found-file-misordered.md) | 1 | fixed |
@@ -218,29 +198,37 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [full-disk-locks-out-successor](full-disk-locks-out-successor.md) | 1 | fixed |
 | [full-disk-log-crashes-area](full-disk-log-crashes-area.md) | 1 | fixed |
 | [future-charge-while-down](future-charge-while-down.md) | 1 | fixed |
+| [gate-starved-by-small-calls](gate-starved-by-small-calls.md) | 1 | fixed |
 | [gate-waits-for-object-store](gate-waits-for-object-store.md) | 1 | fixed |
 | [gateway-clock-misdates-readings](gateway-clock-misdates-readings.md) | 1 | fixed |
+| [gateway-restart-drops-undated-readings](gateway-restart-drops-undated-readings.md) | 1 | fixed |
+| [gateway-restart-ends-second-link](gateway-restart-ends-second-link.md) | 1 | fixed |
 | [gateway-restart-forgets-trip](gateway-restart-forgets-trip.md) | 1 | fixed |
 | [gateway-restart-takes-section-back](gateway-restart-takes-section-back.md) | 1 | fixed |
 | [gateway-revives-missed-list](gateway-revives-missed-list.md) | 1 | fixed |
 | [generator-out-no-schedule](generator-out-no-schedule.md) | 1 | fixed |
 | [going-back-forgets-open-breaker](going-back-forgets-open-breaker.md) | 1 | fixed |
 | [going-back-forgets-tie](going-back-forgets-tie.md) | 1 | fixed |
+| [going-back-lets-replica-sign-admin](going-back-lets-replica-sign-admin.md) | 1 | ended |
 | [grown-cluster-forks](grown-cluster-forks.md) | 1 | fixed |
 | [grown-from-one-rolls-back](grown-from-one-rolls-back.md) | 1 | fixed |
-| [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | fixed |
+| [grown-from-one-unlisted](grown-from-one-unlisted.md) | 1 | fixed, but for `former-cluster-returns` |
 | [half-changed-members-forget](half-changed-members-forget.md) | 1 | fixed |
 | [half-filled-store-passes-for-whole](half-filled-store-passes-for-whole.md) | 1 | fixed |
 | [half-written-file-believed](half-written-file-believed.md) | 1 | fixed |
 | [handover-forgets-rows](handover-forgets-rows.md) | 1 | fixed |
+| [handover-revives-withdrawn-rows](handover-revives-withdrawn-rows.md) | 1 | fixed |
 | [healed-cut-delivers-disbelieved-state](healed-cut-delivers-disbelieved-state.md) | 1 | fixed |
 | [held-energy-is-paid-every-cycle](held-energy-is-paid-every-cycle.md) | 1 | fixed |
 | [held-exchange-locks-area-out](held-exchange-locks-area-out.md) | 1 | fixed |
 | [held-up-read-admits-late-order](held-up-read-admits-late-order.md) | 1 | fixed |
 | [history-reads-stop-registry](history-reads-stop-registry.md) | 1 | fixed |
 | [horizon-lets-backup-go-back](horizon-lets-backup-go-back.md) | 1 | fixed |
+| [hung-disk-stream-keeps-unsafe-rows](hung-disk-stream-keeps-unsafe-rows.md) | 1 | fixed |
 | [hung-half-cut-leader-stops-all](hung-half-cut-leader-stops-all.md) | 1 | fixed |
 | [hung-machine-process-keeps-area](hung-machine-process-keeps-area.md) | 1 | fixed |
+| [hung-outputs-freeze-area](hung-outputs-freeze-area.md) | 1 | fixed |
+| [hung-outputs-hide-trip](hung-outputs-hide-trip.md) | 1 | fixed |
 | [hung-outputs-raise-no-alarm](hung-outputs-raise-no-alarm.md) | 1 | fixed |
 | [idle-battery-loses-its-curve](idle-battery-loses-its-curve.md) | 1 | fixed |
 | [idle-connections-kill-replicas](idle-connections-kill-replicas.md) | 1 | fixed |
@@ -261,6 +249,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [journal-less-standby-gives-way](journal-less-standby-gives-way.md) | 1 | fixed |
 | [kwh-believed-for-empty-battery](kwh-believed-for-empty-battery.md) | 1 | fixed |
 | [label-hides-open-breaker](label-hides-open-breaker.md) | 1 | fixed |
+| [lagging-spare-link-undoes-trip](lagging-spare-link-undoes-trip.md) | 1 | fixed |
 | [large-backup-keeps-damage](large-backup-keeps-damage.md) | 1 | fixed |
 | [large-grid-skips-room-after-trip](large-grid-skips-room-after-trip.md) | 1 | fixed |
 | [large-summaries-starve-small](large-summaries-starve-small.md) | 1 | fixed |
@@ -288,6 +277,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [leader-clock-denies-all](leader-clock-denies-all.md) | 1 | fixed |
 | [leap-readings-block-going-back](leap-readings-block-going-back.md) | 1 | fixed |
 | [leap-schedule-outlives-skip](leap-schedule-outlives-skip.md) | 1 | fixed |
+| [leaving-copy-drops-trip](leaving-copy-drops-trip.md) | 1 | fixed |
 | [less-load-fails-schedule](less-load-fails-schedule.md) | 1 | fixed |
 | [line-drop-compensation](line-drop-compensation.md) | 1 | fixed |
 | [linked-switch-is-lost](linked-switch-is-lost.md) | 1 | fixed |
@@ -301,6 +291,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [long-stop-forgives-charger](long-stop-forgives-charger.md) | 1 | fixed |
 | [lost-curve-passes-without-room](lost-curve-passes-without-room.md) | 1 | fixed |
 | [lost-ratings-go-unnoticed](lost-ratings-go-unnoticed.md) | 1 | fixed |
+| [lost-share-hides-trip](lost-share-hides-trip.md) | 1 | fixed |
 | [manual-parallel-taps](manual-parallel-taps.md) | 1 | fixed |
 | [margin-causes-overload](margin-causes-overload.md) | 1 | fixed |
 | [markless-backup-undoes-outage](markless-backup-undoes-outage.md) | 1 | fixed |
@@ -330,6 +321,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [near-deliveries-swap](near-deliveries-swap.md) | 1 | fixed |
 | [new-admin-locks-out-old-clients](new-admin-locks-out-old-clients.md) | 1 | fixed |
 | [new-case-lifts-ramps](new-case-lifts-ramps.md) | 1 | fixed |
+| [new-farm-rescales-dropped-row](new-farm-rescales-dropped-row.md) | 1 | fixed |
 | [new-file-name-hides-renumbering](new-file-name-hides-renumbering.md) | 1 | fixed |
 | [new-machine-joins-listed-trial](new-machine-joins-listed-trial.md) | 1 | fixed |
 | [new-network-moves-breaker-point](new-network-moves-breaker-point.md) | 1 | fixed |
@@ -338,12 +330,14 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [new-network-swaps-charges](new-network-swaps-charges.md) | 1 | fixed |
 | [new-point-ends-wiped-hold](new-point-ends-wiped-hold.md) | 1 | fixed |
 | [new-profile-never-verifies](new-profile-never-verifies.md) | 1 | fixed |
+| [new-settings-hide-wrong-forecast](new-settings-hide-wrong-forecast.md) | 1 | fixed |
 | [next-backup-ends-way-back](next-backup-ends-way-back.md) | 1 | fixed |
 | [next-forecast-skips-closed-cycle](next-forecast-skips-closed-cycle.md) | 1 | fixed |
 | [next-switch-erases-last](next-switch-erases-last.md) | 1 | fixed |
 | [no-rate-a-hides-overload](no-rate-a-hides-overload.md) | 1 | fixed |
 | [numbered-name-taken-for-row](numbered-name-taken-for-row.md) | 1 | fixed |
 | [odd-rows-overload-others](odd-rows-overload-others.md) | 1 | fixed |
+| [old-ack-confirms-other-bytes](old-ack-confirms-other-bytes.md) | 1 | fixed |
 | [old-backup-outranks-newer-inputs](old-backup-outranks-newer-inputs.md) | 1 | fixed |
 | [old-bad-row-hides-latest-charge](old-bad-row-hides-latest-charge.md) | 1 | fixed |
 | [old-dated-delivery-lost-at-takeover](old-dated-delivery-lost-at-takeover.md) | 1 | fixed |
@@ -354,6 +348,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [old-outputs-after-power-cut](old-outputs-after-power-cut.md) | 1 | fixed |
 | [old-release-label-passes-audit](old-release-label-passes-audit.md) | 1 | fixed |
 | [old-row-overrules-new-tie](old-row-overrules-new-tie.md) | 1 | fixed |
+| [old-standby-forgets-outage](old-standby-forgets-outage.md) | 1 | fixed |
 | [old-star-taps-overrated](old-star-taps-overrated.md) | 1 | fixed |
 | [old-state-revives-old-forecast](old-state-revives-old-forecast.md) | 1 | fixed |
 | [old-summary-refused](old-summary-refused.md) | 1 | fixed |
@@ -370,6 +365,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [other-gateway-ends-wiped-hold](other-gateway-ends-wiped-hold.md) | 1 | fixed |
 | [out-of-service-column-ignored](out-of-service-column-ignored.md) | 1 | fixed |
 | [outage-before-gate-drops-security](outage-before-gate-drops-security.md) | 1 | fixed |
+| [outage-counts-as-held-energy](outage-counts-as-held-energy.md) | 1 | fixed |
 | [outage-day-gets-no-schedule](outage-day-gets-no-schedule.md) | 1 | fixed |
 | [outage-hides-dead-area](outage-hides-dead-area.md) | 1 | fixed |
 | [outputs-flip-at-reserve](outputs-flip-at-reserve.md) | 1 | fixed |
@@ -439,7 +435,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [removal-undoes-later-delivery](removal-undoes-later-delivery.md) | 1 | fixed |
 | [removed-machine-claims-lone-area](removed-machine-claims-lone-area.md) | 1 | fixed |
 | [removed-replica-acks](removed-replica-acks.md) | 1 | fixed |
-| [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed |
+| [removed-replica-forks-grown](removed-replica-forks-grown.md) | 1 | fixed, but for `former-cluster-returns` |
 | [renamed-draft-taken-for-cut](renamed-draft-taken-for-cut.md) | 1 | fixed |
 | [renewal-cuts-off-old-gateway](renewal-cuts-off-old-gateway.md) | 1 | fixed |
 | [renumbering-moves-areas](renumbering-moves-areas.md) | 1 | fixed |
@@ -453,6 +449,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [replaced-folder-goes-unread](replaced-folder-goes-unread.md) | 1 | fixed |
 | [replaced-replica-returns](replaced-replica-returns.md) | 1 | fixed |
 | [replaced-twin-counts-again](replaced-twin-counts-again.md) | 1 | fixed |
+| [replayed-closing-takes-section-back](replayed-closing-takes-section-back.md) | 1 | fixed |
 | [replica-signs-into-pair](replica-signs-into-pair.md) | 1 | fixed |
 | [restart-admits-refused-network](restart-admits-refused-network.md) | 1 | fixed |
 | [restart-brings-back-old-row](restart-brings-back-old-row.md) | 1 | fixed |
@@ -495,6 +492,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [retirement-drops-last-readings](retirement-drops-last-readings.md) | 1 | fixed |
 | [retracted-switch-stands](retracted-switch-stands.md) | 1 | fixed |
 | [retried-readings-stay-unpaid](retried-readings-stay-unpaid.md) | 1 | fixed |
+| [retries-keep-registry-down](retries-keep-registry-down.md) | 1 | fixed |
 | [retries-prolong-outage](retries-prolong-outage.md) | 1 | fixed |
 | [returning-copy-drops-trip](returning-copy-drops-trip.md) | 1 | fixed |
 | [returning-copy-keeps-proof](returning-copy-keeps-proof.md) | 1 | fixed |
@@ -575,6 +573,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [started-chp-told-nothing](started-chp-told-nothing.md) | 1 | fixed |
 | [stated-error-overloads-grid](stated-error-overloads-grid.md) | 1 | fixed |
 | [stated-error-passes-voltage-limit](stated-error-passes-voltage-limit.md) | 1 | fixed |
+| [status-code-passes-as-region](status-code-passes-as-region.md) | 1 | fixed |
 | [status-id-passes-as-label](status-id-passes-as-label.md) | 1 | fixed |
 | [step-back-undoes-meter-correction](step-back-undoes-meter-correction.md) | 1 | fixed |
 | [stolen-key-renews-itself](stolen-key-renews-itself.md) | 1 | fixed |
@@ -594,6 +593,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [successor-undoes-fallback-correction](successor-undoes-fallback-correction.md) | 1 | fixed |
 | [successor-undoes-meter-correction](successor-undoes-meter-correction.md) | 1 | fixed |
 | [sunnier-rooftops-overload](sunnier-rooftops-overload.md) | 1 | fixed |
+| [surplus-day-skips-cycle](surplus-day-skips-cycle.md) | 1 | fixed |
 | [survivor-serves-abandoned-history](survivor-serves-abandoned-history.md) | 1 | fixed |
 | [switch-taken-for-known](switch-taken-for-known.md) | 1 | fixed |
 | [switch-waits-for-verification](switch-waits-for-verification.md) | 1 | fixed |
@@ -614,6 +614,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [thin-replica-skips-cycle](thin-replica-skips-cycle.md) | 1 | fixed |
 | [third-change-ignores-hold](third-change-ignores-hold.md) | 1 | fixed |
 | [third-late-change-ignored](third-late-change-ignored.md) | 1 | fixed |
+| [tie-there-and-back-shifts-plan](tie-there-and-back-shifts-plan.md) | 1 | fixed |
 | [torn-pack-joins-whole](torn-pack-joins-whole.md) | 1 | fixed |
 | [traded-twins-pass-for-rerated](traded-twins-pass-for-rerated.md) | 1 | fixed |
 | [transfer-by-api-keeps-sellers-keys](transfer-by-api-keeps-sellers-keys.md) | 1 | fixed |
@@ -666,6 +667,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [wiped-replica-joins-trial](wiped-replica-joins-trial.md) | 1 | fixed |
 | [wiped-state-forgets-charge](wiped-state-forgets-charge.md) | 1 | fixed |
 | [wiped-while-running](wiped-while-running.md) | 1 | fixed |
+| [withdrawn-outputs-count-as-held](withdrawn-outputs-count-as-held.md) | 1 | fixed |
 | [withheld-outputs-booked-as-followed](withheld-outputs-booked-as-followed.md) | 1 | fixed |
 | [wrong-clock-start-skips-cycles](wrong-clock-start-skips-cycles.md) | 1 | fixed |
 | [zero-forecast-outranks-meter](zero-forecast-outranks-meter.md) | 1 | fixed |
@@ -694,6 +696,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [backup-drops-last-meter-rows](backup-drops-last-meter-rows.md) | 2 | fixed |
 | [backup-takes-other-cluster](backup-takes-other-cluster.md) | 2 | fixed |
 | [bad-answer-floods-source](bad-answer-floods-source.md) | 2 | fixed |
+| [bad-disk-keeps-area-from-standby](bad-disk-keeps-area-from-standby.md) | 2 | fixed |
 | [bad-sector-stops-all](bad-sector-stops-all.md) | 2 | fixed |
 | [bad-sector-stops-standbys-archive](bad-sector-stops-standbys-archive.md) | 2 | fixed |
 | [balance-undoes-stop](balance-undoes-stop.md) | 2 | fixed |
@@ -704,6 +707,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [broken-row-taken-for-title](broken-row-taken-for-title.md) | 2 | fixed |
 | [bucket-keys-stay-behind](bucket-keys-stay-behind.md) | 2 | fixed |
 | [busbar-change-called-renumbering](busbar-change-called-renumbering.md) | 2 | fixed |
+| [busy-feed-blocks-handover](busy-feed-blocks-handover.md) | 2 | fixed |
 | [buyer-reads-sellers-payments](buyer-reads-sellers-payments.md) | 2 | fixed |
 | [calm-night-forces-full-q](calm-night-forces-full-q.md) | 2 | fixed |
 | [capacitor-behind-pole-transformer](capacitor-behind-pole-transformer.md) | 2 | fixed |
@@ -715,6 +719,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [chp-past-its-limit](chp-past-its-limit.md) | 2 | fixed |
 | [clashing-supplies-drop-both](clashing-supplies-drop-both.md) | 2 | fixed |
 | [clock-set-right-idles-batteries](clock-set-right-idles-batteries.md) | 2 | fixed |
+| [commented-out-device-counts](commented-out-device-counts.md) | 2 | fixed |
 | [console-misses-late-opening](console-misses-late-opening.md) | 2 | fixed |
 | [console-revoked-false-alarms](console-revoked-false-alarms.md) | 2 | fixed |
 | [converted-dc-line-runs-one-way](converted-dc-line-runs-one-way.md) | 2 | fixed |
@@ -727,11 +732,14 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [coupler-out-overload](coupler-out-overload.md) | 2 | fixed |
 | [covered-charge-false-outer](covered-charge-false-outer.md) | 2 | fixed |
 | [creased-set-not-dispatched](creased-set-not-dispatched.md) | 2 | fixed |
+| [curves-alone-refuse-area](curves-alone-refuse-area.md) | 2 | fixed |
 | [curves-leave-no-room](curves-leave-no-room.md) | 2 | fixed |
 | [curves-refuse-calm-night](curves-refuse-calm-night.md) | 2 | fixed |
 | [curves-slow-refusal](curves-slow-refusal.md) | 2 | fixed |
+| [cut-list-disputes-revision](cut-list-disputes-revision.md) | 2 | fixed |
 | [cut-off-area-follows-leap](cut-off-area-follows-leap.md) | 2 | fixed |
 | [cut-off-fills-own-disk](cut-off-fills-own-disk.md) | 2 | fixed |
+| [cut-off-scheduler-serves-old-outputs](cut-off-scheduler-serves-old-outputs.md) | 2 | fixed |
 | [damaged-page-lets-backup-go-back](damaged-page-lets-backup-go-back.md) | 2 | fixed |
 | [damaged-page-reused](damaged-page-reused.md) | 2 | fixed |
 | [damaged-token-stops-area](damaged-token-stops-area.md) | 2 | fixed |
@@ -751,11 +759,14 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [drill-fails-on-curves-and-weather](drill-fails-on-curves-and-weather.md) | 2 | fixed |
 | [droop-curve-refuses-area](droop-curve-refuses-area.md) | 2 | fixed |
 | [early-buyer-rewrites-sellers-periods](early-buyer-rewrites-sellers-periods.md) | 2 | fixed |
+| [edit-hides-angle](edit-hides-angle.md) | 2 | fixed |
+| [edit-hides-low-voltage](edit-hides-low-voltage.md) | 2 | fixed |
 | [edited-limits-pass-old-summary](edited-limits-pass-old-summary.md) | 2 | fixed |
 | [edited-schedule-hides-collapse](edited-schedule-hides-collapse.md) | 2 | fixed |
 | [edited-schedule-misreports-flows](edited-schedule-misreports-flows.md) | 2 | fixed |
 | [emergency-ratings-lifted-unnoticed](emergency-ratings-lifted-unnoticed.md) | 2 | fixed |
 | [emptied-list-cuts-off-feed](emptied-list-cuts-off-feed.md) | 2 | fixed |
+| [emptied-list-refused-for-passed-column](emptied-list-refused-for-passed-column.md) | 2 | fixed |
 | [empty-copy-calls-valid-list-invalid](empty-copy-calls-valid-list-invalid.md) | 2 | fixed |
 | [empty-object-stops-archive-store](empty-object-stops-archive-store.md) | 2 | fixed |
 | [end-charge-curtails-wind](end-charge-curtails-wind.md) | 2 | fixed |
@@ -822,6 +833,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [handover-slow-clock](handover-slow-clock.md) | 2 | fixed |
 | [held-answers-lift-deadline](held-answers-lift-deadline.md) | 2 | fixed |
 | [held-charger-clip-forgiven](held-charger-clip-forgiven.md) | 2 | fixed |
+| [held-exchange-voids-result](held-exchange-voids-result.md) | 2 | fixed |
 | [held-firm-below-least](held-firm-below-least.md) | 2 | fixed |
 | [held-up-cycle-takes-older-reading](held-up-cycle-takes-older-reading.md) | 2 | fixed |
 | [hopeless-reserve-costs-others](hopeless-reserve-costs-others.md) | 2 | fixed |
@@ -830,6 +842,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [hung-follower-blinds-scheduler](hung-follower-blinds-scheduler.md) | 2 | fixed |
 | [hung-inputs-raise-no-fault](hung-inputs-raise-no-fault.md) | 2 | fixed |
 | [hung-scheduler-serves-old-outputs](hung-scheduler-serves-old-outputs.md) | 2 | fixed |
+| [hung-state-stops-results](hung-state-stops-results.md) | 2 | fixed |
 | [hunting-taps-leave-band](hunting-taps-leave-band.md) | 2 | fixed |
 | [hurried-schedule-breaks-ramps-for-security](hurried-schedule-breaks-ramps-for-security.md) | 2 | fixed |
 | [hurried-schedule-passes-ramps](hurried-schedule-passes-ramps.md) | 2 | fixed |
@@ -846,6 +859,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [jump-of-a-week-idles-batteries](jump-of-a-week-idles-batteries.md) | 2 | fixed |
 | [kill-costs-failed-period-its-outputs](kill-costs-failed-period-its-outputs.md) | 2 | fixed |
 | [kill-revives-restated-row](kill-revives-restated-row.md) | 2 | fixed |
+| [knee-spoils-recorded-flow](knee-spoils-recorded-flow.md) | 2 | fixed |
 | [lagging-source-drops-meter-events](lagging-source-drops-meter-events.md) | 2 | fixed |
 | [large-battery-always-falls-back](large-battery-always-falls-back.md) | 2 | fixed |
 | [large-contingency-outlasts-deadline](large-contingency-outlasts-deadline.md) | 2 | fixed |
@@ -868,7 +882,9 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [late-withdrawal-costs-solve](late-withdrawal-costs-solve.md) | 2 | fixed |
 | [later-outputs-outlast-their-charge](later-outputs-outlast-their-charge.md) | 2 | fixed |
 | [later-reading-drops-gateways-backlog](later-reading-drops-gateways-backlog.md) | 2 | fixed |
+| [leap-dates-added-tie](leap-dates-added-tie.md) | 2 | fixed |
 | [learner-looks-like-voter](learner-looks-like-voter.md) | 2 | fixed |
+| [light-load-stalls-solve](light-load-stalls-solve.md) | 2 | fixed |
 | [listed-regulator-unchecked](listed-regulator-unchecked.md) | 2 | fixed |
 | [listing-a-machine-blinds-gateway](listing-a-machine-blinds-gateway.md) | 2 | fixed |
 | [live-area-puts-off-its-trade](live-area-puts-off-its-trade.md) | 2 | fixed |
@@ -894,12 +910,14 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [lost-move-hides-all-history](lost-move-hides-all-history.md) | 2 | fixed |
 | [lost-object-raises-no-alarm](lost-object-raises-no-alarm.md) | 2 | fixed |
 | [lost-payload-and-dead-replica](lost-payload-and-dead-replica.md) | 2 | fixed |
+| [lost-share-leaks-threads](lost-share-leaks-threads.md) | 2 | fixed |
 | [lost-state-drops-running-silently](lost-state-drops-running-silently.md) | 2 | fixed |
 | [lost-tap-changer-keeps-supply](lost-tap-changer-keeps-supply.md) | 2 | fixed |
 | [lot-with-reading-is-never-taken](lot-with-reading-is-never-taken.md) | 2 | fixed |
 | [lower-ratings-called-renumbering](lower-ratings-called-renumbering.md) | 2 | fixed |
 | [m-table-name-hides-limits](m-table-name-hides-limits.md) | 2 | fixed |
 | [magnetising-overload](magnetising-overload.md) | 2 | fixed |
+| [manifest-with-bus-stops-area](manifest-with-bus-stops-area.md) | 2 | fixed |
 | [many-next-forecasts-skip-cycle](many-next-forecasts-skip-cycle.md) | 2 | fixed |
 | [margin-shown-as-savings](margin-shown-as-savings.md) | 2 | fixed |
 | [mark-keeps-wild-reading](mark-keeps-wild-reading.md) | 2 | fixed |
@@ -914,9 +932,11 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [misspelt-limit-ignored](misspelt-limit-ignored.md) | 2 | fixed |
 | [mistyped-tie-is-for-ever](mistyped-tie-is-for-ever.md) | 2 | fixed |
 | [most-room-sorts-by-reach](most-room-sorts-by-reach.md) | 2 | fixed |
+| [move-deletes-own-files](move-deletes-own-files.md) | 2 | fixed |
 | [move-deletes-restored-archive](move-deletes-restored-archive.md) | 2 | fixed |
 | [move-ends-hold-for-unread-list](move-ends-hold-for-unread-list.md) | 2 | fixed |
 | [move-forgets-old-answers](move-forgets-old-answers.md) | 2 | fixed |
+| [moved-section-is-paid](moved-section-is-paid.md) | 2 | fixed |
 | [mvar-reported-as-mw](mvar-reported-as-mw.md) | 2 | fixed |
 | [named-source-dialled-in-clear](named-source-dialled-in-clear.md) | 2 | fixed |
 | [narrow-uplink-never-saves](narrow-uplink-never-saves.md) | 2 | fixed |
@@ -926,13 +946,13 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [new-archive-store-lacks-proofs](new-archive-store-lacks-proofs.md) | 2 | fixed |
 | [new-area-denied-on-its-way](new-area-denied-on-its-way.md) | 2 | fixed |
 | [new-device-has-no-point](new-device-has-no-point.md) | 2 | fixed |
+| [new-network-voids-right-reading](new-network-voids-right-reading.md) | 2 | fixed |
 | [new-pool-key-blinds-gateway](new-pool-key-blinds-gateway.md) | 2 | fixed |
 | [new-price-drops-forecast-rows](new-price-drops-forecast-rows.md) | 2 | fixed |
 | [no-margin](no-margin.md) | 2 | fixed |
 | [no-reactive-set-is-a-point](no-reactive-set-is-a-point.md) | 2 | fixed |
 | [notes-stop-upgraded-area](notes-stop-upgraded-area.md) | 2 | fixed |
 | [number-in-title-refuses-forecast](number-in-title-refuses-forecast.md) | 2 | fixed |
-| [old-ack-confirms-other-bytes](old-ack-confirms-other-bytes.md) | 2 | fixed |
 | [old-backup-holds-upgraded-pair](old-backup-holds-upgraded-pair.md) | 2 | fixed |
 | [old-date-hides-cut](old-date-hides-cut.md) | 2 | fixed |
 | [old-disk-console-expires](old-disk-console-expires.md) | 2 | fixed |
@@ -944,6 +964,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [old-schedule-read-in-other-bytes](old-schedule-read-in-other-bytes.md) | 2 | fixed |
 | [old-sweep-spares-sellers-key](old-sweep-spares-sellers-key.md) | 2 | fixed |
 | [one-bad-gauge-stops-area](one-bad-gauge-stops-area.md) | 2 | fixed |
+| [one-charger-reading-ends-summaries](one-charger-reading-ends-summaries.md) | 2 | fixed |
 | [one-clock-blocks-power-up](one-clock-blocks-power-up.md) | 2 | fixed |
 | [one-fallback-leaves-hours-insecure](one-fallback-leaves-hours-insecure.md) | 2 | fixed |
 | [one-miss-forces-stopgap](one-miss-forces-stopgap.md) | 2 | fixed |
@@ -952,16 +973,21 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [only-voter-closes-no-gate](only-voter-closes-no-gate.md) | 2 | fixed |
 | [optimal-short-of-published-savings](optimal-short-of-published-savings.md) | 2 | fixed |
 | [order-after-gate-ignored](order-after-gate-ignored.md) | 2 | fixed |
+| [order-shown-as-saving](order-shown-as-saving.md) | 2 | fixed |
 | [outer-cut-by-cautious-limits](outer-cut-by-cautious-limits.md) | 2 | fixed |
 | [outer-facets-hang-console](outer-facets-hang-console.md) | 2 | fixed |
 | [outer-leaves-out-last-tap](outer-leaves-out-last-tap.md) | 2 | fixed |
 | [outputs-left-behind](outputs-left-behind.md) | 2 | fixed |
 | [outvoted-clock-lifts-deadline](outvoted-clock-lifts-deadline.md) | 2 | fixed |
+| [overload-blamed-on-supplies](overload-blamed-on-supplies.md) | 2 | fixed |
 | [overloaded-day-outlasts-deadline](overloaded-day-outlasts-deadline.md) | 2 | fixed |
 | [override-holds-running-neighbours](override-holds-running-neighbours.md) | 2 | fixed |
+| [override-lowers-incarnation](override-lowers-incarnation.md) | 2 | fixed |
+| [override-turns-empty-replica-away](override-turns-empty-replica-away.md) | 2 | an upgrade step |
 | [oversized-entry-fills-memory](oversized-entry-fills-memory.md) | 2 | fixed |
 | [overtaken-pass-no-outputs](overtaken-pass-no-outputs.md) | 2 | fixed |
 | [owner-column-refused](owner-column-refused.md) | 2 | fixed |
+| [partial-put-counts-as-whole](partial-put-counts-as-whole.md) | 2 | fixed |
 | [paused-scheduler-publishes-late](paused-scheduler-publishes-late.md) | 2 | fixed |
 | [peak-between-samples-missed](peak-between-samples-missed.md) | 2 | fixed |
 | [penalties-shown-as-money](penalties-shown-as-money.md) | 2 | fixed |
@@ -986,6 +1012,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [python-repeat-undoes-hold](python-repeat-undoes-hold.md) | 2 | fixed |
 | [python-short-timeout-sticks](python-short-timeout-sticks.md) | 2 | fixed |
 | [python-unavailable-took-effect](python-unavailable-took-effect.md) | 2 | fixed |
+| [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 2 | fixed |
 | [q-of-u-plant-outside-outer](q-of-u-plant-outside-outer.md) | 2 | fixed |
 | [quick-restarts-hide-dead-area](quick-restarts-hide-dead-area.md) | 2 | fixed |
 | [quick-roll-loses-last-row](quick-roll-loses-last-row.md) | 2 | fixed |
@@ -998,6 +1025,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [raw-records-after-end-ignored](raw-records-after-end-ignored.md) | 2 | fixed |
 | [reactive-study-ignores-capability-curve](reactive-study-ignores-capability-curve.md) | 2 | fixed |
 | [reading-before-switch-dropped](reading-before-switch-dropped.md) | 2 | fixed |
+| [reading-discards-coarse-summary](reading-discards-coarse-summary.md) | 2 | fixed |
 | [receipt-of-removed-tie-stops-area](receipt-of-removed-tie-stops-area.md) | 2 | fixed |
 | [receive-gives-up-early](receive-gives-up-early.md) | 2 | fixed |
 | [recover-is-forgotten](recover-is-forgotten.md) | 2 | fixed |
@@ -1029,19 +1057,23 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [restart-blocks-renumbered-network](restart-blocks-renumbered-network.md) | 2 | fixed |
 | [restart-ends-conflict-alarm](restart-ends-conflict-alarm.md) | 2 | fixed |
 | [restart-in-a-tie-lifts-deadline](restart-in-a-tie-lifts-deadline.md) | 2 | fixed |
+| [restart-in-storm-stalls-summaries](restart-in-storm-stalls-summaries.md) | 2 | fixed |
 | [restart-out-of-touch-withdraws-outputs](restart-out-of-touch-withdraws-outputs.md) | 2 | fixed |
 | [restated-load-first-meets-old-row](restated-load-first-meets-old-row.md) | 2 | fixed |
+| [restore-disputes-added-tie](restore-disputes-added-tie.md) | 2 | fixed |
 | [restore-drops-sound-summaries](restore-drops-sound-summaries.md) | 2 | fixed |
 | [restore-falls-back-to-old-log](restore-falls-back-to-old-log.md) | 2 | fixed |
 | [restore-forgets-master](restore-forgets-master.md) | 2 | fixed |
 | [restore-locks-out-standby](restore-locks-out-standby.md) | 2 | fixed |
 | [restore-then-revoke-locks-out](restore-then-revoke-locks-out.md) | 2 | fixed |
-| [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed |
+| [restore-waits-for-replaced](restore-waits-for-replaced.md) | 2 | fixed, by one more step in the manual |
 | [restored-folder-undoes-delivery](restored-folder-undoes-delivery.md) | 2 | fixed |
+| [restored-pool-waits-for-no-standby](restored-pool-waits-for-no-standby.md) | 2 | fixed |
 | [restored-standby-lacks-meter-log](restored-standby-lacks-meter-log.md) | 2 | fixed |
 | [resumed-solve-keeps-old-limits](resumed-solve-keeps-old-limits.md) | 2 | fixed |
 | [retired-area-drops-older-rows](retired-area-drops-older-rows.md) | 2 | fixed |
 | [retired-gateway-holds-restored-pair](retired-gateway-holds-restored-pair.md) | 2 | fixed |
+| [retired-proof-misses-store](retired-proof-misses-store.md) | 2 | fixed |
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
 | [returned-store-told-to-pump](returned-store-told-to-pump.md) | 2 | fixed |
 | [returned-unit-ignores-its-meter](returned-unit-ignores-its-meter.md) | 2 | fixed |
@@ -1052,6 +1084,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [returning-unit-false-ramp-violation](returning-unit-false-ramp-violation.md) | 2 | fixed |
 | [revoke-half-done-in-upgrade](revoke-half-done-in-upgrade.md) | 2 | fixed |
 | [revoke-needs-a-record](revoke-needs-a-record.md) | 2 | fixed |
+| [revoked-area-hangs-on-disk](revoked-area-hangs-on-disk.md) | 2 | fixed |
 | [revoked-intermediate-still-trusted](revoked-intermediate-still-trusted.md) | 2 | fixed |
 | [revoked-replica-kept-too-long](revoked-replica-kept-too-long.md) | 2 | fixed |
 | [right-clock-keeps-old-correction](right-clock-keeps-old-correction.md) | 2 | fixed |
@@ -1061,8 +1094,14 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [rolling-restart-blocks-correction](rolling-restart-blocks-correction.md) | 2 | fixed |
 | [rolling-restart-hides-dead-area](rolling-restart-hides-dead-area.md) | 2 | fixed |
 | [rolling-trade-loses-value](rolling-trade-loses-value.md) | 2 | fixed |
+| [room-is-loose](room-is-loose.md) | 2 | fixed |
+| [room-omits-unused-energy](room-omits-unused-energy.md) | 2 | fixed |
 | [room-outranks-security-for-good](room-outranks-security-for-good.md) | 2 | fixed |
+| [rotation-after-restore-locks-out](rotation-after-restore-locks-out.md) | 2 | an upgrade step |
+| [rotation-strands-returning-copy](rotation-strands-returning-copy.md) | 2 | fixed |
+| [saturated-machine-stalls-areas](saturated-machine-stalls-areas.md) | 2 | fixed |
 | [saved-evidence-hides-areas](saved-evidence-hides-areas.md) | 2 | fixed |
+| [schedule-beats-own-bound](schedule-beats-own-bound.md) | 2 | fixed |
 | [scheduler-keeps-lost-outputs](scheduler-keeps-lost-outputs.md) | 2 | fixed |
 | [scheduler-restart-drops-outage](scheduler-restart-drops-outage.md) | 2 | fixed |
 | [second-island-unstudied](second-island-unstudied.md) | 2 | fixed |
@@ -1073,6 +1112,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [set-feeder-time-ignored](set-feeder-time-ignored.md) | 2 | fixed |
 | [sftp-retry-spoils-waiting-document](sftp-retry-spoils-waiting-document.md) | 2 | fixed |
 | [shared-clock-skips-cycles](shared-clock-skips-cycles.md) | 2 | fixed |
+| [short-outage-pays-held-energy-again](short-outage-pays-held-energy-again.md) | 2 | fixed |
 | [silent-replica-defeats-clock-check](silent-replica-defeats-clock-check.md) | 2 | fixed |
 | [silent-store-blocks-recent-reads](silent-store-blocks-recent-reads.md) | 2 | fixed |
 | [skip-has-no-limit](skip-has-no-limit.md) | 2 | fixed |
@@ -1091,6 +1131,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [slow-store-starves-searches](slow-store-starves-searches.md) | 2 | fixed |
 | [slow-sync-stops-all](slow-sync-stops-all.md) | 2 | fixed |
 | [slow-sync-stops-guard](slow-sync-stops-guard.md) | 2 | fixed |
+| [small-forecast-move-voids-result](small-forecast-move-voids-result.md) | 2 | fixed |
 | [small-load-fails-foreseen-change](small-load-fails-foreseen-change.md) | 2 | fixed |
 | [small-load-rise-withdraws-outputs](small-load-rise-withdraws-outputs.md) | 2 | fixed |
 | [spare-column-voids-old-proofs](spare-column-voids-old-proofs.md) | 2 | fixed |
@@ -1102,6 +1143,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [split-trade-jumps-band](split-trade-jumps-band.md) | 2 | fixed |
 | [stale-concession-leaves-grid-insecure](stale-concession-leaves-grid-insecure.md) | 2 | fixed |
 | [stale-list-of-new-standby-stands](stale-list-of-new-standby-stands.md) | 2 | fixed |
+| [stale-solve-runs-to-its-end](stale-solve-runs-to-its-end.md) | 2 | fixed |
 | [stalled-readers-shut-others-out](stalled-readers-shut-others-out.md) | 2 | fixed |
 | [standby-cable-refused](standby-cable-refused.md) | 2 | fixed |
 | [standby-files-break-limits](standby-files-break-limits.md) | 2 | fixed |
@@ -1146,9 +1188,11 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [threads-shrink-sets](threads-shrink-sets.md) | 2 | fixed |
 | [ties-in-series](ties-in-series.md) | 2 | fixed |
 | [tight-ramps-break-solve](tight-ramps-break-solve.md) | 2 | fixed |
+| [tilted-charger-ends-summaries](tilted-charger-ends-summaries.md) | 2 | fixed |
 | [timeline-drops-events](timeline-drops-events.md) | 2 | fixed |
 | [tiny-revision-waives-room](tiny-revision-waives-room.md) | 2 | fixed |
 | [tolerant-set-is-a-stump](tolerant-set-is-a-stump.md) | 2 | fixed |
+| [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | fixed |
 | [two-puts-both-accepted](two-puts-both-accepted.md) | 2 | fixed |
 | [tx-dc-line-backwards](tx-dc-line-backwards.md) | 2 | fixed |
 | [tx-infinite-vmax](tx-infinite-vmax.md) | 2 | fixed |
@@ -1167,7 +1211,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [upgrade-forgives-charger](upgrade-forgives-charger.md) | 2 | fixed |
 | [upgrade-freezes-half-read-period](upgrade-freezes-half-read-period.md) | 2 | fixed |
 | [upgrade-refuses-gateways-meter](upgrade-refuses-gateways-meter.md) | 2 | fixed |
-| [upgrade-step-3-blinds-first-release](upgrade-step-3-blinds-first-release.md) | 2 | fixed |
+| [upgrade-step-3-blinds-first-release](upgrade-step-3-blinds-first-release.md) | 2 | fixed in the upgrade's steps |
 | [upgraded-area-fails-own-audit](upgraded-area-fails-own-audit.md) | 2 | fixed |
 | [upgraded-area-refuses-own-files](upgraded-area-refuses-own-files.md) | 2 | fixed |
 | [viewer-false-alarms](viewer-false-alarms.md) | 2 | fixed |
@@ -1176,6 +1220,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
 | [wiped-replica-joins-rehearsal](wiped-replica-joins-rehearsal.md) | 2 | fixed |
+| [zigzag-curve-refuses-area](zigzag-curve-refuses-area.md) | 2 | fixed |
 | [absurd-meter-believed](absurd-meter-believed.md) | 3 | fixed |
 | [accept-installs-expired-certificate](accept-installs-expired-certificate.md) | 3 | fixed |
 | [accept-installs-future-certificate](accept-installs-future-certificate.md) | 3 | fixed |
@@ -1188,6 +1233,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [autumn-hour-stops-meter](autumn-hour-stops-meter.md) | 3 | fixed |
 | [backlog-keeps-new-proofs-from-store](backlog-keeps-new-proofs-from-store.md) | 3 | fixed |
 | [boots-never-shrink](boots-never-shrink.md) | 3 | fixed |
+| [both-open-keeps-dispute](both-open-keeps-dispute.md) | 3 | fixed |
 | [buyer-waits-for-sellers-files](buyer-waits-for-sellers-files.md) | 3 | fixed |
 | [cable-area-lanes-stall](cable-area-lanes-stall.md) | 3 | fixed |
 | [calm-savings-drift](calm-savings-drift.md) | 3 | fixed |
@@ -1223,6 +1269,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [cut-off-machine-alerts-for-all](cut-off-machine-alerts-for-all.md) | 3 | fixed |
 | [cut-off-scheduler-stays-healthy](cut-off-scheduler-stays-healthy.md) | 3 | fixed |
 | [deleted-landmark-still-blocks](deleted-landmark-still-blocks.md) | 3 | fixed |
+| [drain-waits-for-registry](drain-waits-for-registry.md) | 3 | fixed |
 | [drill-blames-right-fallback](drill-blames-right-fallback.md) | 3 | fixed |
 | [drill-redates-switch](drill-redates-switch.md) | 3 | fixed |
 | [droop-curve-wastes-rating](droop-curve-wastes-rating.md) | 3 | fixed |
@@ -1233,7 +1280,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [end-charge-no-tolerance](end-charge-no-tolerance.md) | 3 | fixed |
 | [ended-forecast-stays-healthy](ended-forecast-stays-healthy.md) | 3 | fixed |
 | [energy-chart-mixes-units](energy-chart-mixes-units.md) | 3 | fixed |
-| [enrol-drops-old-area](enrol-drops-old-area.md) | 3 | fixed |
+| [enrol-drops-old-area](enrol-drops-old-area.md) | 3 | fixed in the upgrade's steps |
 | [enrol-hides-standing](enrol-hides-standing.md) | 3 | fixed |
 | [events-omit-gone-running](events-omit-gone-running.md) | 3 | fixed |
 | [explain-blames-slack-line](explain-blames-slack-line.md) | 3 | fixed |
@@ -1272,6 +1319,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [idle-order-leaves-gap](idle-order-leaves-gap.md) | 3 | fixed |
 | [idle-plant-makes-grid-insecure](idle-plant-makes-grid-insecure.md) | 3 | fixed |
 | [idle-strangers-evict-master](idle-strangers-evict-master.md) | 3 | fixed |
+| [idle-study-holds-up-outputs](idle-study-holds-up-outputs.md) | 3 | fixed |
 | [ignored-charge-raises-no-bad-input](ignored-charge-raises-no-bad-input.md) | 3 | fixed |
 | [imbalance-hides-angle-excess](imbalance-hides-angle-excess.md) | 3 | fixed |
 | [import-refuses-even-labels](import-refuses-even-labels.md) | 3 | fixed |
@@ -1287,6 +1335,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
 | [kept-order-is-missed-later](kept-order-is-missed-later.md) | 3 | fixed |
 | [large-equivalent-refused](large-equivalent-refused.md) | 3 | fixed |
+| [large-put-keeps-memory](large-put-keeps-memory.md) | 3 | fixed |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
 | [last-tap-refuses-middling-load](last-tap-refuses-middling-load.md) | 3 | fixed |
 | [later-periods-move-first-outputs](later-periods-move-first-outputs.md) | 3 | fixed |
@@ -1306,18 +1355,23 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [lost-standby-still-counted](lost-standby-still-counted.md) | 3 | fixed |
 | [meter-chart-invents-plan](meter-chart-invents-plan.md) | 3 | fixed |
 | [minority-side-area-stays-healthy](minority-side-area-stays-healthy.md) | 3 | fixed |
+| [miss-is-never-audited](miss-is-never-audited.md) | 3 | fixed |
 | [missed-setpoint-never-told](missed-setpoint-never-told.md) | 3 | fixed |
 | [move-fails-with-no-fault](move-fails-with-no-fault.md) | 3 | fixed |
+| [move-makes-renewal-cry-theft](move-makes-renewal-cry-theft.md) | 3 | fixed |
 | [move-starts-spare-folder](move-starts-spare-folder.md) | 3 | fixed |
 | [moved-gateway-cant-go-back-to-files](moved-gateway-cant-go-back-to-files.md) | 3 | fixed |
 | [new-area-page-reads-all-history](new-area-page-reads-all-history.md) | 3 | fixed |
 | [new-areas-stay-on-one-machine](new-areas-stay-on-one-machine.md) | 3 | fixed |
+| [new-certificate-strands-copy](new-certificate-strands-copy.md) | 3 | fixed |
 | [new-machine-exits-once](new-machine-exits-once.md) | 3 | fixed |
 | [new-store-called-damaged](new-store-called-damaged.md) | 3 | fixed |
 | [new-tie-withdraws-outputs](new-tie-withdraws-outputs.md) | 3 | fixed |
 | [newer-network-fakes-missed-input](newer-network-fakes-missed-input.md) | 3 | fixed |
+| [no-archive-by-default](no-archive-by-default.md) | 3 | fixed |
 | [no-holes-end-pruning](no-holes-end-pruning.md) | 3 | fixed |
 | [no-tube-shrinks-every-witness](no-tube-shrinks-every-witness.md) | 3 | fixed |
+| [note-ahead-holds-successor](note-ahead-holds-successor.md) | 3 | fixed |
 | [old-409-blocks-handover](old-409-blocks-handover.md) | 3 | fixed |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | fixed |
 | [old-chp-newer-forecast-refused](old-chp-newer-forecast-refused.md) | 3 | fixed |
@@ -1336,6 +1390,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [passive-source-blocks-failover](passive-source-blocks-failover.md) | 3 | fixed |
 | [past-fallback-draws-todays-summary](past-fallback-draws-todays-summary.md) | 3 | fixed |
 | [play-keeps-last-misfit](play-keeps-last-misfit.md) | 3 | fixed |
+| [pool-messages-mislead](pool-messages-mislead.md) | 3 | fixed |
 | [pp-harmless-refused](pp-harmless-refused.md) | 3 | fixed |
 | [put-accepts-moved-branch](put-accepts-moved-branch.md) | 3 | fixed |
 | [put-cannot-change-network](put-cannot-change-network.md) | 3 | fixed |
@@ -1345,6 +1400,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [quoted-row-taken-for-title](quoted-row-taken-for-title.md) | 3 | fixed |
 | [raised-penalties-inflate-savings](raised-penalties-inflate-savings.md) | 3 | fixed |
 | [reconnection-hides-cut](reconnection-hides-cut.md) | 3 | fixed |
+| [recover-loses-its-folder](recover-loses-its-folder.md) | 3 | fixed |
 | [referee-crashes-on-stores](referee-crashes-on-stores.md) | 3 | fixed |
 | [referee-leaves-set](referee-leaves-set.md) | 3 | fixed |
 | [refused-file-no-alarm](refused-file-no-alarm.md) | 3 | fixed |
@@ -1382,6 +1438,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [shrunk-to-one-never-returns](shrunk-to-one-never-returns.md) | 3 | fixed |
 | [skip-ignores-advance](skip-ignores-advance.md) | 3 | fixed |
 | [slight-lack-of-reserve-stands](slight-lack-of-reserve-stands.md) | 3 | fixed |
+| [slight-overload-hides-lack-of-room](slight-overload-hides-lack-of-room.md) | 3 | fixed |
 | [slow-does-nothing-under-nice](slow-does-nothing-under-nice.md) | 3 | fixed |
 | [slow-links-close-gate-early](slow-links-close-gate-early.md) | 3 | fixed |
 | [slow-own-clock-stays](slow-own-clock-stays.md) | 3 | fixed |
@@ -1392,6 +1449,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [spare-three-windings-refused](spare-three-windings-refused.md) | 3 | fixed |
 | [spread-gate-outruns-weather](spread-gate-outruns-weather.md) | 3 | fixed |
 | [stale-skip](stale-skip.md) | 3 | fixed |
+| [standby-emptied-while-filling](standby-emptied-while-filling.md) | 3 | fixed |
 | [standby-holds-for-new-tie](standby-holds-for-new-tie.md) | 3 | fixed |
 | [statement-ignores-named-zone](statement-ignores-named-zone.md) | 3 | fixed |
 | [status-buries-live-schedulers](status-buries-live-schedulers.md) | 3 | fixed |
@@ -1434,6 +1492,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [unwritable-landmark-stays-healthy](unwritable-landmark-stays-healthy.md) | 3 | fixed |
 | [updates-use-up-quota](updates-use-up-quota.md) | 3 | fixed |
 | [upgrade-denies-renewed-seller](upgrade-denies-renewed-seller.md) | 3 | fixed |
+| [upgrade-invents-rival-lists](upgrade-invents-rival-lists.md) | 3 | fixed |
 | [vain-override-stops-live](vain-override-stops-live.md) | 3 | fixed |
 | [verifier-refuses-busbar-capacitor](verifier-refuses-busbar-capacitor.md) | 3 | fixed |
 | [verifier-refuses-curves](verifier-refuses-curves.md) | 3 | fixed |

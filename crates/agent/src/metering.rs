@@ -76,8 +76,11 @@ impl<S: Site> Agent<'_, S> {
     }
 
     /// [`Self::declare_newest`], with the drift of a day that has been certified.
-    pub(super) async fn declare_for(&self, day: &S::Day) -> Result<(), Error> {
-        self.declared.lock().await.drift_mva = self.site.drift_mva(day);
+    pub(super) async fn declare_for(&self, day: &S::Day, summary: &[u8]) -> Result<(), Error> {
+        // What its devices can't undo under a summary, they can't on fallback either.
+        let stored = summary::StoredSummary::open(summary).ok();
+        let tolerance = stored.and_then(|it| it.first_plan()?.1).unwrap_or(0.0);
+        self.declared.lock().await.drift_mva = self.site.drift_mva(day).map(|it| it + tolerance);
         self.declare_newest().await
     }
 

@@ -337,7 +337,7 @@ impl<S: Site> Work<'_, S> {
         let (cycle, store) = (self.task.cycle, &self.agent.store);
         let summary = Digest::of(&proof.summary);
         // If this summary goes stale, the area must not fall back on an exchange from before it.
-        self.agent.declare_for(&study.day).await?;
+        self.agent.declare_for(&study.day, &proof.summary).await?;
         // A proof must be kept once it may have been sent, so none is saved that can't be.
         // But one that comes too late still confirms the ties, and a neighbour's outputs may wait for that.
         let view = self.agent.view();
