@@ -4,7 +4,6 @@ Only Q swings, and the wind farm can make any P that is asked. With `--control` 
 """
 
 import numpy as np
-
 from harness import CONTROL, iso, main
 from harness.band_room import GRID, NETWORK
 from harness.formats import meter_text, rows_if_any
