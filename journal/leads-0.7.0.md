@@ -31,7 +31,7 @@ Nor has any tried [the bounds on blocking work](hung-disks.md), or a full replic
 | | A proof of 0.6.0 for a droop through 1 pu has been checked only by the pinned areas |
 | Points | After a silent cut, the gateway dates stale meter values as new for about 35 s. A fallback may rest on a reading of half an hour ago anyway, so that can only put 4% of one period's mean at the last value |
 | Lists | `ties.csv` ignores its lot's fate. With over 16 refused `ties.csv`, the oldest one's tie may be forgotten |
-| | An outage list with a written-out `\n` in place of its line ends counted as empty in a tester's trial. A crash between a late switch's two reports may leave its tie disputed |
+| | A crash between a late switch's two reports may leave its tie disputed |
 | | An area has no alarm for a list that went ahead of a refused network |
 | Copies | Removing a tie from a pair's configs in turns blocks the handover. If only a pool's standby accepts a new certificate, and is replaced before `revoke --keep`, the area stays down |
 | | A file server that is lost between an area's read of a proof and of its pages may hold up that result. A process can't start while its disk hangs |

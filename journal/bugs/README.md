@@ -669,6 +669,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [wiped-while-running](wiped-while-running.md) | 1 | fixed |
 | [withdrawn-outputs-count-as-held](withdrawn-outputs-count-as-held.md) | 1 | fixed |
 | [withheld-outputs-booked-as-followed](withheld-outputs-booked-as-followed.md) | 1 | fixed |
+| [written-out-line-end-empties-list](written-out-line-end-empties-list.md) | 1 | fixed |
 | [wrong-clock-start-skips-cycles](wrong-clock-start-skips-cycles.md) | 1 | fixed |
 | [zero-forecast-outranks-meter](zero-forecast-outranks-meter.md) | 1 | fixed |
 | [zeroed-record-denied](zeroed-record-denied.md) | 1 | fixed |

@@ -319,6 +319,7 @@ fn a_header_alone_empties_a_list() {
         assert_eq!([column, name].map(|it| refusal(list, it)), [None, None]);
     }
     assert!(Table::parse_list("outages.csv", b"id,near,far\n", &["id"], &[]).is_err());
+    assert!(Table::parse_list("outages.csv", b"id,note\\na,fault\n", &["id"], &[]).is_err());
 }
 
 proptest! {

@@ -144,6 +144,10 @@ impl<'a> List<'a> {
     /// With no rows, the header may be a whole file that has lost its line ends. Its first row's first cell
     /// then ends a name, and the other cells are names too. So a name passes if some cells would let it.
     fn is_plain(&self, text: &str, name: &Name) -> bool {
+        // A shell's `echo` may write a line end out, as `\n`.
+        if text.contains('\\') {
+            return false;
+        }
         let is_note = name.0.first().is_some_and(|it| it == "note") && !text.contains(' ');
         let is_known = name.is_label()
             || name.flag().is_some()
