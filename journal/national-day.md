@@ -39,7 +39,7 @@ Times are seconds from the gate.
 - **Areas still withdraw without news before a gate:** 31 times, and 30 of those in the pool. Most sent another summary within seconds. The pool's readings come from a script and often arrive late, so they may be the cause. We didn't find out.
 - The only edit was for [a real fault](bugs/late-takeover-brings-edited-schedule.md). Of its 260 areas, 158 were the dead machine's. The rest were the pool's too, and about 200 areas still lacked a summary 10 s before that gate.
 - **`flexgate recheck` found all eight promises kept,** with every summary read back. There were no probes for promise 7, and the waiting copies' refused claims were left out.
-- In cycle 10, four areas failed verification and five were unverifiable, and in cycle 8, 15 couldn't hold their fallback. We take the nine for pool areas that verified after the next storm, but didn't check.
+- In cycle 10, four areas failed verification and five were unverifiable, and in cycle 8, 15 couldn't hold their fallback. The nine were the pool's, and verified after its power cut and the next storm's forecast.
 - From cycle 4, nine schedules of ten broke some order. We didn't check whether any schedule could have kept those, or whether they cause the further solves.
 
 ## Where the time goes
