@@ -44,19 +44,6 @@ A tester found small areas with generous ratings that the certificate then refus
 
 **A stale figure** made [`check` refuse a fresh summary](bugs/ring-summary-fails-check.md). Our own 80 random summaries had not shown it.
 
-## Lower ratings
-
-A proof may keep any lower rating as a limit. So a loop that breaks the rule above gives each branch an equal share of the loss that the rule allows, and a branch that needs less leaves the rest to the others.
-That depends on the network alone, so the evidence needn't store it, and networks that keep the rule are as they were.
-
-| option | verdict |
-| --- | --- |
-| Ratings from the devices' sizes, which no flow could reach | Not built. By hand, the tester's ring would still have a squared drop of 0.31 |
-| Compare every such ring from the start | Not built. A lower rating may bind, so some areas' sets would shrink |
-| **Compare where the certificate says that the curves are too steep** | Chosen. It is in the prover, so outputs and `check --quick` get it too |
-
-[The attack on the curves' swing](curves-swing.md#who-checked-it) covered this too.
-
 ## Who checked it
 
 One model wrote both the prover's code for meshes and the verifier's. They share the choice of openings and a solver for guesses, on which nothing rests. The prover closes one loop at a time in floats, and the verifier solves all loops together in discs.
@@ -64,5 +51,5 @@ Another model proposed the clipped area, and afterwards read the argument and th
 
 ## What is left
 
-- Loops through taps, behind regulators or across split busbars, and street grids keep the certificate.
+- Loops through taps, behind regulators or across split busbars, unrated ones, and street grids keep the certificate.
 - The matrices are dense, so a mesh of 110 buses takes about as many operations as a tree of 1,500.

@@ -1,5 +1,8 @@
 # Declaring what curves swing by
 
+**This design was undone.** Under so large a tolerance, [an area's rows missed their setpoint's P](bugs/tolerance-curtails-wind.md), and two seeded simulations failed for that, by 0.08 and 0.12 MW.
+A refused area is the safer fault. [The patch](alternatives/declare-curves-swing.patch) also has the lower ratings for generous rings, which went with it, and which no test faulted. It can return once the search for outputs takes the nearest that it can make.
+
 ## The problem
 
 An area whose plants all follow Q(U) has no free Q, so its exchange moves with the busbar's voltage. It could declare only 1% of its plan, and was refused.

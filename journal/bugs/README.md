@@ -11,6 +11,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 
 | bug | rank | state |
 | --- | --- | --- |
+| [curves-alone-refuse-area](curves-alone-refuse-area.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 2 | open |
 | [late-takeover-brings-edited-schedule](late-takeover-brings-edited-schedule.md) | 2 | open |
@@ -19,14 +20,15 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [narrow-supplies-slow-solve](narrow-supplies-slow-solve.md) | 2 | open |
 | [outage-waits-for-withdrawn-case](outage-waits-for-withdrawn-case.md) | 2 | open |
 | [override-misses-absent-copy](override-misses-absent-copy.md) | 2 | open |
+| [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 2 | open |
 | [restart-in-outage-loses-to-older-list](restart-in-outage-loses-to-older-list.md) | 2 | open |
 | [rooftops-refuse-area](rooftops-refuse-area.md) | 2 | open |
 | [second-late-switch-is-dropped](second-late-switch-is-dropped.md) | 2 | open |
 | [set-clock-ages-fresh-input](set-clock-ages-fresh-input.md) | 2 | open |
 | [starved-scheduler-skips-cycle](starved-scheduler-skips-cycle.md) | 2 | open |
 | [ties-in-disorder-falsify-fallback](ties-in-disorder-falsify-fallback.md) | 2 | open |
-| [tolerance-curtails-wind](tolerance-curtails-wind.md) | 2 | open |
 | [wrong-reading-pays-held-energy-again](wrong-reading-pays-held-energy-again.md) | 2 | open |
+| [zigzag-curve-refuses-area](zigzag-curve-refuses-area.md) | 2 | open |
 | [backup-of-ca-locks-out](backup-of-ca-locks-out.md) | 3 | open |
 | [check-takes-an-hour](check-takes-an-hour.md) | 3 | open |
 | [confirmed-leap-keeps-early-periods](confirmed-leap-keeps-early-periods.md) | 3 | open |
@@ -733,7 +735,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [coupler-out-overload](coupler-out-overload.md) | 2 | fixed |
 | [covered-charge-false-outer](covered-charge-false-outer.md) | 2 | fixed |
 | [creased-set-not-dispatched](creased-set-not-dispatched.md) | 2 | fixed |
-| [curves-alone-refuse-area](curves-alone-refuse-area.md) | 2 | fixed |
 | [curves-leave-no-room](curves-leave-no-room.md) | 2 | fixed |
 | [curves-refuse-calm-night](curves-refuse-calm-night.md) | 2 | fixed |
 | [curves-slow-refusal](curves-slow-refusal.md) | 2 | fixed |
@@ -1013,7 +1014,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [python-repeat-undoes-hold](python-repeat-undoes-hold.md) | 2 | fixed |
 | [python-short-timeout-sticks](python-short-timeout-sticks.md) | 2 | fixed |
 | [python-unavailable-took-effect](python-unavailable-took-effect.md) | 2 | fixed |
-| [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 2 | fixed |
 | [q-of-u-plant-outside-outer](q-of-u-plant-outside-outer.md) | 2 | fixed |
 | [quick-restarts-hide-dead-area](quick-restarts-hide-dead-area.md) | 2 | fixed |
 | [quick-roll-loses-last-row](quick-roll-loses-last-row.md) | 2 | fixed |
@@ -1192,6 +1192,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [tilted-charger-ends-summaries](tilted-charger-ends-summaries.md) | 2 | fixed |
 | [timeline-drops-events](timeline-drops-events.md) | 2 | fixed |
 | [tiny-revision-waives-room](tiny-revision-waives-room.md) | 2 | fixed |
+| [tolerance-curtails-wind](tolerance-curtails-wind.md) | 2 | fixed |
 | [tolerant-set-is-a-stump](tolerant-set-is-a-stump.md) | 2 | fixed |
 | [trip-gets-false-power-flow](trip-gets-false-power-flow.md) | 2 | fixed |
 | [two-puts-both-accepted](two-puts-both-accepted.md) | 2 | fixed |
@@ -1221,7 +1222,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [widened-limits-keep-old-fallback](widened-limits-keep-old-fallback.md) | 2 | fixed |
 | [wiped-never-rejoins](wiped-never-rejoins.md) | 2 | fixed |
 | [wiped-replica-joins-rehearsal](wiped-replica-joins-rehearsal.md) | 2 | fixed |
-| [zigzag-curve-refuses-area](zigzag-curve-refuses-area.md) | 2 | fixed |
 | [absurd-meter-believed](absurd-meter-believed.md) | 3 | fixed |
 | [accept-installs-expired-certificate](accept-installs-expired-certificate.md) | 3 | fixed |
 | [accept-installs-future-certificate](accept-installs-future-certificate.md) | 3 | fixed |

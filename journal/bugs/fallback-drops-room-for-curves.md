@@ -7,4 +7,4 @@ State: fixed. Rank 1.
 - **Cause:** The room for an area on fallback is its declared drift, which had only the stated errors and the chargers' swing.
 - **Fix:** The drift also has the first period's tolerance of the last summary that it made.
 - **What remains:** An area that has never made a summary declares no drift.
-- **Test:** Its script, in `tests/bugs`.
+- **Test:** None now. [Its script](../alternatives/fallback-drops-room-for-curves.py.txt) failed without the fix and held with it, but needs the large tolerances that [were undone](../curves-swing.md).

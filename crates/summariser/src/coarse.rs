@@ -52,9 +52,7 @@ struct Stance {
 impl Run<'_> {
     /// A smaller set than the full summary's, proved in the same way.
     pub fn coarse(&self) -> Result<Certified, Error> {
-        self.coarse_as(Quality::Coarse).or_else(|refusal| {
-            self.or_tolerating(refusal, &mut WarmStart::default(), |it, _| it.coarse())
-        })
+        self.coarse_as(Quality::Coarse)
     }
 
     /// It counts as full if no better one can be had.

@@ -77,14 +77,6 @@ impl Pending<'_> {
             Error::Cancelled => Err(refusal),
             _ => or_refusal(self.run.coarse_as(Quality::Full), refusal),
         });
-        let outcome = outcome.or_else(|refusal| {
-            (self.run).or_tolerating(refusal, self.warm, |it, warm| it.full(&settings, warm))
-        });
-        let (most, mut proven) = (
-            self.run.checker.most_nudge_mva(),
-            self.warm.periods.iter().flatten(),
-        );
-        self.warm.tolerates_curves = proven.any(|it| it.nudge_mva() > most);
         self.warm.refusal = (outcome.as_ref().err()).and_then(|it| Refusal::new(self.run.day, it));
         outcome
     }

@@ -46,7 +46,6 @@ mod run;
 mod sketch;
 mod strain;
 mod thin;
-mod tolerant;
 mod walk;
 
 use certificate::{Certified, Spool};

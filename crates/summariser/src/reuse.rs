@@ -52,8 +52,6 @@ pub struct WarmStart {
     centres: Vec<Option<Known>>,
     /// The starts of the periods whose proofs are in its [notes](Self::take_notes).
     noted: BTreeSet<Timestamp>,
-    /// Whether the last run had to declare its curves' swing. The next then needn't fail first.
-    pub(crate) tolerates_curves: bool,
     pub(crate) plans: KnownPlans,
     pub(crate) refusal: Option<crate::refusal::Refusal>,
     pub(crate) periods: Vec<Option<ProvenPeriod>>,

@@ -64,12 +64,9 @@ impl<'a> Run<'a> {
     ) -> Result<Self, Error> {
         let bounder = Bounder::new(day).map_err(Rejected::from)?;
         let checker = Checker::after(day, bounder, &mut warm.plans)?.spooling_to(spool.clone());
-        let checker = checker.tolerating_curves(warm.tolerates_curves);
         let meter = Arc::new(Meter::new(progress, day.periods));
         let last = warm.refusal.as_ref();
-        if let Some(refusal) =
-            last.and_then(|it| it.of(day, checker.most_nudge_mva() + day.curves_swing_mva()))
-        {
+        if let Some(refusal) = last.and_then(|it| it.of(day, checker.most_nudge_mva())) {
             return Err(refusal);
         }
         let suspect = last.and_then(|it| it.suspect(day));
@@ -161,7 +158,6 @@ impl<'a> Run<'a> {
             return Err(refusal);
         }
         let checker = bounder::checker(refused.day())?.spooling_to(refused.spool().clone());
-        let checker = checker.tolerating_curves(refused.tolerates_curves());
         let mut checker = checker.appealing(refused.model().budget());
         let mut model = Model::new(&checker);
         firm::hold_all(&mut checker, &mut model);

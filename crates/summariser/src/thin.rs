@@ -25,8 +25,6 @@ const RUNG: f32 = 0.75;
 const LAST_RUNG: i32 = 20;
 /// Once a tolerance is needed, it starts at this many times the swing, which leaves the set some length.
 const ROOM_FOR_SWING: f64 = 3.0;
-/// One beyond the usual limit costs the grid much room, so it starts at this many times the swing, and grows by as much.
-const THRIFTY_GROWTH: f64 = 1.3;
 /// It then doubles rather than go below this rung.
 const TOLERANT_RUNG: i32 = 6;
 /// It doubles further while that buys this many times as much length, until the set has this share of its sketch's.
@@ -124,29 +122,9 @@ impl<'a> Thin<'a> {
     ) -> Result<Attempt, Error> {
         let traced = &self.with_ends(scribe, traced)?;
         let hubs = self.hubs.find(scribe, |period| drafts.price(period))?;
-        let checker = &self.run.checker;
-        let [usual, utmost] = [checker.most_nudge_mva(), checker.utmost_nudge_mva()];
-        match self.prove_within(usual, drafts, scribe, (traced, &hubs)) {
-            Err(Error::TooRigid { .. }) if utmost > usual => {
-                self.prove_within(utmost, drafts, scribe, (traced, &hubs))
-            }
-            outcome => outcome,
-        }
-    }
-
-    fn prove_within(
-        &mut self,
-        most_mva: f64,
-        drafts: &mut Drafts,
-        scribe: &mut Scribe,
-        (traced, hubs): (&Sketch, &[Hub]),
-    ) -> Result<Attempt, Error> {
         let steadiest = &hubs[hubs.len() - 1];
-        let (swing, most) = (length(steadiest.swing), ROUNDED * most_mva);
-        let [growth, room] = match most_mva > self.run.checker.most_nudge_mva() {
-            true => [THRIFTY_GROWTH; 2],
-            false => [2.0, ROOM_FOR_SWING],
-        };
+        let swing = length(steadiest.swing);
+        let most = ROUNDED * self.run.checker.most_nudge_mva();
         let mut nudge = ROUNDED * FREE_NUDGE_MVA;
         let enough = ENOUGH_LENGTH * length(retreat::span(traced));
         let worth = |length: f64, nudge: f64| length - WORTH_TOLERATING * nudge;
@@ -240,7 +218,7 @@ impl<'a> Thin<'a> {
                     .take()
                     .map(|(rung, nudge, it)| (f64::MIN, rung, nudge, it));
             }
-            let next = (growth * nudge).max(room * swing).min(most);
+            let next = (2.0 * nudge).max(ROOM_FOR_SWING * swing).min(most);
             // Only a swing may buy length with a tolerance: rounding alone must keep its own small.
             let is_last = nudge >= most || nudge < FREE_NUDGE_MVA || is_steady;
             if let Some((_, rung, nudge, mut attempt)) =

@@ -104,13 +104,6 @@ class Followers:
         is_capped = self.p_of_u.at(voltages) < offered.real
         return is_capped * self.p_of_u.slope_at(voltages) + 1j * self.q_of_u.slope_at(voltages)
 
-    def swing(self, width: float) -> float:
-        """The most that all of Q(U) and P(U) change by, if each voltage moves by `width`."""
-        curves = (self.q_of_u, self.p_of_u)
-        return float(
-            sum(np.minimum(it.steepest() * width, np.ptp(it.values, 1)).sum() for it in curves)
-        )
-
     def at_buses(self, own: Complexes) -> Complexes:
         """Adds up (cases, followers) into (cases, buses)."""
         return (self.placement @ own.T).T

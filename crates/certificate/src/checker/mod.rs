@@ -76,17 +76,11 @@ pub struct Checker<'a> {
     /// For each period, whether its plants are held firm.
     firm: Vec<bool>,
     spool: Spool,
-    /// What a tolerance may have beyond the usual, in MVA.
-    swing_mva: f64,
 }
 
 impl ProvenPeriod {
     pub fn frame(&self) -> &Frame {
         &self.frame
-    }
-
-    pub fn nudge_mva(&self) -> f64 {
-        self.nudge_mva
     }
 }
 
@@ -118,7 +112,6 @@ impl<'a> Checker<'a> {
             inputs: day.period_digests().into_iter().map(input).collect(),
             firm: vec![false; day.periods],
             spool: Spool::default(),
-            swing_mva: 0.0,
         })
     }
 
@@ -133,18 +126,6 @@ impl<'a> Checker<'a> {
             self.model = self.model.as_last_resort(budget);
         }
         self
-    }
-
-    /// If it `tolerates` that, a tolerance may also have the swing of the day's curves across the band.
-    pub fn tolerating_curves(mut self, tolerates: bool) -> Self {
-        if tolerates {
-            self.swing_mva = self.day.curves_swing_mva();
-        }
-        self
-    }
-
-    pub fn tolerates_curves(&self) -> bool {
-        self.swing_mva > 0.0
     }
 
     pub fn spool(&self) -> &Spool {
@@ -163,19 +144,14 @@ impl<'a> Checker<'a> {
         self.plans[period]
     }
 
-    /// The largest nudge that any summary may have, in MVA: the free one, and the usual tolerance.
+    /// The largest nudge that a summary may have, in MVA: the free one, and the largest tolerance.
     pub fn most_nudge_mva(&self) -> f64 {
         most_nudge_mva(&self.plans)
     }
 
-    /// The same with the curves' swing, if it tolerates that.
-    pub fn utmost_nudge_mva(&self) -> f64 {
-        self.most_nudge_mva() + self.swing_mva
-    }
-
     /// Whether the proof of an earlier period holds for this period too.
     pub fn proof_holds(&self, period: usize, proven: &ProvenPeriod) -> bool {
-        proven.inputs == self.inputs[period] && proven.nudge_mva <= self.utmost_nudge_mva()
+        proven.inputs == self.inputs[period] && proven.nudge_mva <= self.most_nudge_mva()
     }
 
     /// Checks a period's facets against its cells, and works out its outer bound from the hints.

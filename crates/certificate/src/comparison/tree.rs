@@ -110,9 +110,11 @@ impl Block {
 impl Tree {
     /// `None` unless the network can be compared.
     pub fn new(day: &Day) -> Option<Self> {
-        let opened = Opened::new(&day.network)?;
-        let day = &*opened.derated(day);
-        let (network, mut parents, openings) = (&day.network, opened.parents, opened.openings);
+        let network = &day.network;
+        let Opened {
+            mut parents,
+            openings,
+        } = Opened::new(network)?;
         let buses = Vec::from_iter((0..parents.len()).chain(openings.iter().map(|it| it[1])));
         parents.extend(openings.iter().map(|it| it[0]));
         let (real, count) = (network.buses.len(), buses.len());

@@ -81,11 +81,10 @@ impl<'a> Record<'a> {
         &self.day
     }
 
-    /// Gives the largest tolerance that the plans and the curves allow a summariser to choose.
+    /// Gives the largest tolerance that the plans allow a summariser to choose.
     pub(super) fn check_plans(&self) -> Result<f64, Rejected> {
         let plans = plans(&self.day);
-        let most_tolerance =
-            most_nudge_mva(&plans) + self.day.curves_swing_mva() - FREE_NUDGE_MVA + SLACK_MVA;
+        let most_tolerance = most_nudge_mva(&plans) - FREE_NUDGE_MVA + SLACK_MVA;
         for (index, (claimed, plan)) in self.summary.periods.iter().zip(plans).enumerate() {
             let is_near = |(one, other): (&f64, f64)| (one - other).abs() <= SLACK_MVA;
             let found = [plan.exchange.re, plan.exchange.im].map(|it| f64::from(it as f32));

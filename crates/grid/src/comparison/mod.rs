@@ -4,7 +4,7 @@ mod ladder;
 mod opened;
 
 use crate::response::Responder;
-use crate::{Day, Flexible, Network};
+use crate::{Flexible, Network};
 pub use ladder::Ladder;
 pub use opened::Opened;
 
@@ -25,23 +25,11 @@ pub(crate) fn choose(
     is_compared
 }
 
-/// Whether it can be with no loss of its ratings.
-pub(crate) fn is_possible(network: (&Network, bool), responders: &[Responder]) -> bool {
-    opened(network, responders).is_some_and(|it| it.has_real_ratings)
-}
-
 /// A mesh needs one source, so a network whose busbars are split must be radial.
-fn opened((network, is_split): (&Network, bool), responders: &[Responder]) -> Option<Opened> {
-    let is_plain = responders.iter().all(|it| it.rule.p_of_u.is_none());
-    (is_plain && (network.core == 1 || !is_split)).then(|| Opened::new(network))?
-}
-
-impl Day {
-    /// Whether it has loops that could be compared, if only under lower ratings.
-    pub fn has_comparable_loops(&self) -> bool {
-        let network = (&*self.network, !self.split_busbars.is_empty());
-        opened(network, &self.responders).is_some_and(|it| !it.openings.is_empty())
-    }
+pub(crate) fn is_possible((network, is_split): (&Network, bool), responders: &[Responder]) -> bool {
+    (network.core == 1 || !is_split)
+        && responders.iter().all(|it| it.rule.p_of_u.is_none())
+        && Opened::new(network).is_some()
 }
 
 fn has_knee(device: &Flexible) -> bool {

@@ -1,10 +1,9 @@
 //! Opens a network's loops, so that a tree is left. The lines of a stored proof depend on where.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
-use crate::{Branch, Complex, Day, Network};
+use crate::{Branch, Complex, Network};
 
 /// A mesh costs the square of its buses, in every round.
 const MOST_CORE: usize = 250;
@@ -19,10 +18,6 @@ pub struct Opened {
     pub parents: Vec<usize>,
     /// For each loop, two buses. The branches between them end at a *copy* of the second, which is never the interface.
     pub openings: Vec<[usize; 2]>,
-    /// Whether the proof can start from the network's own ratings.
-    pub has_real_ratings: bool,
-    /// The lower ones that it takes where it can't, between two buses.
-    lowered: BTreeMap<[usize; 2], f64>,
 }
 
 impl Opened {
@@ -30,14 +25,14 @@ impl Opened {
     pub fn new(network: &Network) -> Option<Self> {
         let mut between = BTreeMap::<[usize; 2], &Branch>::new();
         for (index, it) in network.branches.iter().enumerate() {
-            let ends = ends(it);
+            let ends = [it.from.min(it.to), it.from.max(it.to)];
             let first = *between.entry(ends).or_insert(it);
             // Parallel branches count as one if they have the same ratio. Otherwise current circles in them.
             (it.tap == first.tap && (it.from == first.from || it.tap == Complex::ONE))
                 .then_some(())?;
             let is_plain = || {
                 let is_regulator = network.regulators.iter().any(|it| it.branch == index);
-                it.impedance.im > 0.0 && !is_regulator
+                it.is_rated() && it.impedance.im > 0.0 && !is_regulator
             };
             (ends[1] >= network.core || is_plain()).then_some(())?;
         }
@@ -54,72 +49,21 @@ impl Opened {
             }
         }
         let branch = |[a, b]: [usize; 2]| between[&[a.min(b), a.max(b)]];
-        let mut lowered = BTreeMap::new();
-        for &opening in &openings {
+        let is_fit = |&ends: &[usize; 2]| {
             let up = |&bus: &usize| Some(parents[bus]).filter(|_| bus > 0);
-            let [one, other] = opening.map(|bus| BTreeSet::from_iter(successors(Some(bus), up)));
+            let [one, other] = ends.map(|bus| BTreeSet::from_iter(successors(Some(bus), up)));
             let above = |&bus: &usize| (bus > 0).then(|| branch([bus, parents[bus]]));
             let round = one.symmetric_difference(&other).filter_map(above);
-            let mut round = round.chain([branch(opening)]);
-            round.all(|it| it.tap == Complex::ONE).then_some(())?;
-            let all = one.union(&other).filter_map(above);
-            let all = Vec::from_iter(all.chain([branch(opening)]));
-            let most = most_loss(&all);
-            for it in all.into_iter().filter(|it| loss(it) > most) {
-                let rating = lowered.entry(ends(it)).or_insert(f64::INFINITY);
-                *rating = rating.min((most / size(it)).sqrt());
-            }
-        }
-        let mut of_core = (network.branches.iter()).filter(|it| ends(it)[1] < network.core);
-        Some(Self {
-            has_real_ratings: lowered.is_empty() && of_core.all(Branch::is_rated),
-            parents,
-            openings,
-            lowered,
-        })
+            let all = one.union(&other).filter_map(above).chain([branch(ends)]);
+            let (length, lost) = all.fold((0.0, 0.0), |(length, lost), it| {
+                let rating = it.limits[0].min(it.limits[1]);
+                (length + size(it), lost + size(it) * rating * rating)
+            });
+            length * lost <= MOST_SQUARED_DROP
+                && round.chain([branch(ends)]).all(|it| it.tap == Complex::ONE)
+        };
+        (openings.iter().all(is_fit)).then_some(Self { parents, openings })
     }
-
-    /// The day as a proof takes it. It keeps the lower ratings as limits, so whatever it proves holds for the real ones.
-    pub fn derated<'a>(&self, day: &'a Day) -> Cow<'a, Day> {
-        let mut derated = Cow::Borrowed(day);
-        for (index, branch) in day.network.branches.iter().enumerate() {
-            if let Some(&rating) = self.lowered.get(&ends(branch)) {
-                derated.to_mut().network.branches[index].limits =
-                    branch.limits.map(|it| it.min(rating));
-            }
-        }
-        derated
-    }
-}
-
-/// The greatest loss that a proof can allow each branch of a loop and the way to it. It is infinite if their ratings will do.
-fn most_loss(branches: &[&Branch]) -> f64 {
-    let length: f64 = branches.iter().map(|it| size(it)).sum();
-    let mut losses = Vec::from_iter(branches.iter().map(|it| loss(it)));
-    if length * losses.iter().sum::<f64>() <= MOST_SQUARED_DROP {
-        return f64::INFINITY;
-    }
-    // Those that need less than an equal share leave the rest to the others.
-    losses.sort_by(f64::total_cmp);
-    let mut left = MOST_SQUARED_DROP / length;
-    for (others, loss) in (1..losses.len()).rev().zip(&losses) {
-        let share = left / (others + 1) as f64;
-        if *loss > share {
-            return share;
-        }
-        left -= loss;
-    }
-    left
-}
-
-/// At its rating, as a size.
-fn loss(branch: &Branch) -> f64 {
-    let rating = branch.limits[0].min(branch.limits[1]);
-    size(branch) * rating * rating
-}
-
-fn ends(branch: &Branch) -> [usize; 2] {
-    [branch.from.min(branch.to), branch.from.max(branch.to)]
 }
 
 fn size(branch: &Branch) -> f64 {

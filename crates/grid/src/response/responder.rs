@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::{Ramp, Response, Rule};
-use crate::{Complex, Curve, Day};
+use crate::{Complex, Day};
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub(crate) struct Responder {
@@ -78,21 +78,6 @@ impl Day {
     #[inline]
     pub fn responds(&self) -> bool {
         !self.responders.is_empty()
-    }
-
-    /// The most that all Q(U) and P(U) curves change by, in MVA, if each one's voltage moves by the band's width.
-    pub fn curves_swing_mva(&self) -> f64 {
-        let width = self.band[1] - self.band[0];
-        let swing = |(curve, voltages): (&Curve, [f64; 2])| {
-            let ramps = curve.ramps(voltages);
-            let (steepest, height) = ramps.fold((0.0, 0.0), |sum, ([low, high], slope)| {
-                (slope.abs().max(sum.0), sum.1 + slope.abs() * (high - low))
-            });
-            f64::min(steepest * width, height)
-        };
-        let curves = (self.responders.iter())
-            .flat_map(|it| it.rule.curves().map(|curve| (curve, it.voltages)));
-        self.network.base_mva * curves.map(swing).sum::<f64>()
     }
 
     /// The bus of each of a period's responses, in rising order.

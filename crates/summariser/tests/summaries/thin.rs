@@ -1,7 +1,7 @@
 //! Sets with no inside: when they may declare a tolerance, and when they are too rigid for one.
 
 use certificate::Certified;
-use flexgate_summariser::{Error, Run, Settings, WarmStart, hold, summarise};
+use flexgate_summariser::{Error, Settings, WarmStart, hold, summarise};
 use grid::{Complex, Day};
 use summary::Quality;
 
@@ -150,46 +150,4 @@ fn a_calm_night_asks_no_plant_for_reactive_power() {
             );
         }
     }
-}
-
-/// The curve's Q changes by 0.4 Mvar for each 0.01 pu, and nothing else has any.
-fn curve_alone() -> grid::Area {
-    let mut files = feeder::files(&[]);
-    let devices = "id,bus,kind,p_mw,s_mva,profile,q_of_u\nfarm,2,wind,4,5,cars,1:0 1.04:-1.6\n";
-    files.devices = Some(devices.into());
-    grid::Area::parse(&files).unwrap()
-}
-
-#[test]
-fn a_swing_of_curves_that_nothing_cancels_is_declared_with_little_to_spare() {
-    let area = curve_alone();
-    let conditions = grid::Conditions::new(area.forecast.start, feeder::PERIODS);
-    let day = area.day(&conditions).unwrap();
-    let plan = day.period(0);
-    let [low, high] = (day.band).map(|it| day.solve(&plan, &plan.plan, it).unwrap().0);
-    let swing = (high - low).norm() / 2.0 * day.network.base_mva;
-    for tolerances in tolerances(&day) {
-        assert_eq!(tolerances.len(), day.periods);
-        let is_fair = |it: &f64| (0.95 * swing..1.75 * swing).contains(it);
-        assert!(tolerances.iter().all(is_fair), "{swing}: {tolerances:?}");
-    }
-    let (summary, evidence) = full(&day).unwrap().into_parts();
-    let method = certificate::Method::VerifierOnly;
-    certificate::check_by(method, &day, summary, evidence, &|_| ()).unwrap();
-}
-
-#[test]
-fn the_next_cycle_keeps_the_periods_that_declare_such_a_swing() {
-    let (area, mut warm) = (curve_alone(), WarmStart::default());
-    let mut open = |start| {
-        let conditions = grid::Conditions::new(start, feeder::PERIODS);
-        let day = area.day(&conditions).unwrap();
-        let run = Run::resuming(&day, Default::default(), &(), &mut warm).unwrap();
-        let pending = run.begin_full(&Settings::default(), &mut warm);
-        let open = pending.open_periods();
-        pending.finish().unwrap();
-        open
-    };
-    assert_eq!(open(area.forecast.start), feeder::PERIODS);
-    assert!(open(area.forecast.start + grid::PERIOD) <= 2);
 }

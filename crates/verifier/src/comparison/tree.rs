@@ -59,8 +59,7 @@ pub struct Held {
 
 impl Tree {
     pub fn new(day: &Day) -> Result<Self, Cause> {
-        let opened = Opened::new(&day.network).ok_or(NO_TREE)?;
-        Self::opened_at(&opened.derated(day), &opened.openings)
+        Self::opened_at(day, &Opened::new(&day.network).ok_or(NO_TREE)?.openings)
     }
 
     /// Each of the `openings` has two buses, and the branches between them end at a copy of the second.

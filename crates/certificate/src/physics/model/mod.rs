@@ -26,7 +26,7 @@ mod trunk;
 mod writer;
 
 use std::ops::{Deref, Range};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use grid::lanes::C32s;
 use grid::{Complex, Day, Period, narrow};
@@ -70,8 +70,8 @@ pub struct Model<'a> {
     pub(super) tables: Arc<Tables>,
     /// Only a model of last resort has one.
     pub(super) appeal: Option<Arc<Appeals>>,
-    /// A [compared](Day::is_compared) day has one from the start.
-    tree: OnceLock<Option<Arc<Tree>>>,
+    /// Only a [compared](Day::is_compared) day has one.
+    pub(super) tree: Option<Arc<Tree>>,
 }
 
 impl Deref for Model<'_> {
@@ -136,7 +136,7 @@ impl<'a> Model<'a> {
             day,
             tables,
             appeal: None,
-            tree: (tree.transpose()?).map_or_else(OnceLock::new, |it| Some(it).into()),
+            tree: tree.transpose()?,
         })
     }
 
@@ -155,14 +155,7 @@ impl<'a> Model<'a> {
 
     /// Its tree, if a period is to be proved by comparison networks.
     pub(crate) fn compares(&self, period: &Period) -> Option<&Tree> {
-        (self.day.is_compared() && comparison::has_knees(self.day, period)).then(|| self.tree())?
-    }
-
-    /// Another day's serves where the certificate fails in its loops.
-    pub(super) fn tree(&self) -> Option<&Tree> {
-        let build = || Tree::new(self.day).map(Arc::new);
-        let spare = || self.day.has_comparable_loops().then(build)?;
-        self.tree.get_or_init(spare).as_deref()
+        (self.tree.as_deref()).filter(|_| comparison::has_knees(self.day, period))
     }
 
     pub(super) fn is_last_resort(&self) -> bool {
@@ -176,7 +169,7 @@ impl<'a> Model<'a> {
             day,
             tables,
             appeal: None,
-            tree: None.into(),
+            tree: None,
         })
     }
 
