@@ -44,6 +44,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [hung-follower-delays-results](hung-follower-delays-results.md) | 3 | open |
 | [idle-areas-stay-with-limping-replica](idle-areas-stay-with-limping-replica.md) | 3 | open |
 | [large-fleet-stays-on-hung-replica](large-fleet-stays-on-hung-replica.md) | 3 | open |
+| [large-put-keeps-memory](large-put-keeps-memory.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
 | [memory-passes-bound-on-five-replicas](memory-passes-bound-on-five-replicas.md) | 3 | open |
 | [miss-overstates-q](miss-overstates-q.md) | 3 | open |
@@ -1336,7 +1337,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [keep-revoked-by-date](keep-revoked-by-date.md) | 3 | fixed |
 | [kept-order-is-missed-later](kept-order-is-missed-later.md) | 3 | fixed |
 | [large-equivalent-refused](large-equivalent-refused.md) | 3 | fixed |
-| [large-put-keeps-memory](large-put-keeps-memory.md) | 3 | fixed |
 | [last-of-the-charge-refused](last-of-the-charge-refused.md) | 3 | fixed |
 | [last-tap-refuses-middling-load](last-tap-refuses-middling-load.md) | 3 | fixed |
 | [later-periods-move-first-outputs](later-periods-move-first-outputs.md) | 3 | fixed |
