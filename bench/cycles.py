@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Times the main job: three storms in a row in four fifths of the areas, and then a calm cycle.
+"""Times the main job: three storms in the same four fifths of the areas, and then a calm cycle.
 
-Areas state forecast errors and write their outputs. It runs any release from 0.5.0 on, and needs
-only this file and Linux, so it can be pointed at an older checkout's program.
+Areas state forecast errors, write their outputs, and don't know that the gate will wait for them.
+It runs any release from 0.5.0 on, and needs only this file and Linux, so it can be pointed at an
+older checkout's program. The last line has the key figures. `restart_s` lasts until all areas have
+full summaries again, and `starting_s` is the drill's own part: until it had started the last.
 
 To compare two programs, give both the same --fleet, save the first's figures with --json, and
 name that file in the second's --against.
@@ -54,31 +56,20 @@ def write_table(file: Path, rows: Table) -> None:
 
 
 def storms_of(fleet: Path, count: int) -> list[dict[str, str]]:
-    """Each storm's forecast files, by area. Missing storms are blended from the first."""
-    storms: list[dict[str, str]] = [{}]
+    """Each storm's forecast files, by area. All hit the areas of the fleet's first storm.
+
+    An area takes its own files in turn. Its first forecast comes last, so that each is a change.
+    """
+    files, first = defaultdict(list), list[str]()
     for event in read_table(fleet / "events.csv"):
         if event["event"] == "weather":
-            storms[-1][event["target"]] = event["value"]
+            files[event["target"]].append(event["value"])
         elif event["event"] == "gate":
-            storms.append({})
-    storms = [it for it in storms if it][:count]
-    if count and not storms:
-        sys.exit("the fleet's events.csv has no weather")
-    for number in range(len(storms), count):
-        share, files = (
-            1 - number / count,
-            {area: f"blend-{area}-{number}.csv" for area in storms[0]},
-        )
-        for area, file in files.items():
-            before = {it["time"]: it for it in read_table(fleet / "areas" / area / "profiles.csv")}
-            rows = read_table(fleet / storms[0][area])
-            for row in rows:
-                for name, old in before.get(row["time"], {}).items():
-                    if name != "time":
-                        row[name] = f"{share * float(row[name]) + (1 - share) * float(old):.5f}"
-            write_table(fleet / file, rows)
-        storms.append(files)
-    return storms
+            first = first or list(files)
+    if count and not first:
+        sys.exit("the fleet's events.csv has no weather before a gate")
+    turns = {area: [*files[area], f"areas/{area}/profiles.csv"] for area in first}
+    return [{area: it[number % len(it)] for area, it in turns.items()} for number in range(count)]
 
 
 def vary_stores(fleet: Path, storms: list[dict[str, str]]) -> None:
@@ -93,7 +84,7 @@ def vary_stores(fleet: Path, storms: list[dict[str, str]]) -> None:
                 charger[column] += f"_{shift}"
         write_table(folder / "devices.csv", devices)
         forecasts = {fleet / it[folder.name] for it in storms if folder.name in it}
-        for file in [folder / "profiles.csv", *forecasts]:
+        for file in forecasts | {folder / "profiles.csv"}:
             rows = read_table(file)
             for place, row in enumerate(rows):
                 for shift in range(CHARGER_SHIFTS):
@@ -112,7 +103,7 @@ def prepare(args: argparse.Namespace, fleet: Path) -> list[str]:
     source = args.fleet or fleet
     if not source.exists():
         shape = {"areas": args.areas, "seed": args.seed, "buses": args.buses, "mix": args.mix}
-        shape |= {"drill": "day", "cycles": args.storms + args.calm + 1, "out": source}
+        shape |= {"drill": "day", "cycles": args.storms + args.calm + 2, "out": source}
         shape |= {"transmission": args.transmission} if args.transmission else {}
         flags = [f"--{name}={value}" for name, value in shape.items()]
         flags += ["--market"] * args.market
@@ -134,6 +125,9 @@ def prepare(args: argparse.Namespace, fleet: Path) -> list[str]:
         # With no standbys, `shipped` only waits for every area's full summary.
         events += [("wait", "", "results"), ("wait", "", "shipped")]
         events += [("kill", "areas", "0"), gate]
+    if not args.gates_wait:
+        # A drill whose gates all wait tells its areas so. This last one doesn't, and isn't timed.
+        events += [("wait", "", "results"), ("gate", "", "")]
     columns = ["at_s", "event", "target", "value"]
     gates_before = accumulate((it == gate for it in events), initial=0)
     times = (str(args.every * it) for it in gates_before)
@@ -155,6 +149,8 @@ class Usage:
         self.times_ns: list[int] = []
         self.cpu_s: list[dict[str, float]] = []
         self.private_mb: list[tuple[int, float]] = []
+        # When each was first seen, since it last started.
+        self.began_ns: dict[str, int] = {}
 
     def follow(self, drill: subprocess.Popen[bytes]) -> None:
         self.names[drill.pid] = "drill"
@@ -168,7 +164,8 @@ class Usage:
             words = read_proc(pid, "cmdline").split("\0")
             own = [it for it in words if it.startswith(f"{self.out}/cluster/")]
             if own:
-                self.names[pid] = Path(own[0]).relative_to(self.out).parts[1]
+                name = self.names[pid] = Path(own[0]).relative_to(self.out).parts[1]
+                self.began_ns[name] = time.time_ns()
             # A child has the drill's command until it has started.
             elif read_proc(pid, "stat").rpartition(")")[2].split()[1:2] != [str(drill)]:
                 self.names[pid] = None
@@ -216,12 +213,17 @@ def read_proc(pid: int, name: str) -> str:
 class History:
     """When things happened in a drill, in Unix nanoseconds."""
 
-    def __init__(self, out: Path) -> None:
+    def __init__(self, out: Path, cycles: int) -> None:
         # By cycle, and then by process.
         self.received: dict[int, dict[str, int]] = defaultdict(dict)
         self.reported: dict[int, dict[str, int]] = defaultdict(dict)
         self.closed: dict[int, int] = {}
         self.events: dict[str, list[int]] = defaultdict(list)
+        # By process.
+        self.stormed: dict[str, list[int]] = defaultdict(list)
+        self.outputs = {
+            it.stem: list(map(int, it.read_text().split())) for it in out.glob("history/*.outputs")
+        }
         for file in (out / "history").glob("*.jsonl"):
             calls: dict[str, str] = {}
             cycle = 0
@@ -235,10 +237,12 @@ class History:
                     self.received[cycle].setdefault(file.stem, line["at_ns"])
                 elif op == "report" and is_ok:
                     self.reported[cycle].setdefault(file.stem, line["at_ns"])
-                elif line.get("op") == "close":
+                elif line.get("op") == "close" and line["cycle"] <= cycles:
                     self.closed.setdefault(line["cycle"], line["at_ns"])
                 elif line.get("op") == "event":
                     self.events[line["event"]].append(line["at_ns"])
+                    if line["event"] == "weather":
+                        self.stormed[f"area-{line['target']}"].append(line["at_ns"])
         self.start = min(min(it) for it in self.events.values())
 
     def phases(self) -> list[tuple[int, str]]:
@@ -306,23 +310,42 @@ def quality(out: Path, schedule: Figures) -> Figures:
     }
 
 
+def running_period(usage: Usage, history: History, start: int, gate: int) -> Figures:
+    """From a storm to the outputs that replace those in force, in the areas that replaced them.
+
+    An area seeks those before it begins its summary.
+    """
+    spans = {}
+    for area, storms in history.stormed.items():
+        for began in (it for it in storms if start <= it < gate):
+            if written := [it for it in history.outputs.get(area, []) if began < it < gate]:
+                spans[area] = began, written[0]
+    return {
+        "replaced": len(spans),
+        "running_cpu_s": sum(usage.between(area, *it) for area, it in spans.items()),
+        "running_s": max(((end - began) / 1e9 for began, end in spans.values()), default=0),
+    }
+
+
 def cycles_of(out: Path, kinds: list[str], usage: Usage, history: History) -> list[Figures]:
     report = json.loads((out / "report.json").read_text())
     schedules = {it["id"]: it for it in json.loads((out / "final.json").read_text())["schedules"]}
     cycles, start = [], history.start
-    for kind, cycle in zip(kinds, report["cycles"], strict=True):
+    for kind, cycle in zip(kinds, report["cycles"][: len(kinds)], strict=True):
         number = cycle["cycle"]
         results, earlier = history.reported[number], history.reported[number - 1]
         if kind == "restart":
             start, earlier = min(history.events["kill"]), {}
             cycle["cycle_s"] = (max(results.values()) - start) / 1e9
             cycle["restart_s"] = (history.closed[number] - start) / 1e9
+            cycle["starting_s"] = (max(usage.began_ns.values()) - start) / 1e9
         # Cycles overlap, so each area is counted from one of its own results to the next.
         used = {it: usage.between(it, earlier.get(it, start), end) for it, end in results.items()}
         end = max(results.values())
         sizes = [size for at_ns, size in usage.private_mb if start <= at_ns <= end]
         cycle |= {"kind": kind, "private_mb": max(sizes, default=0)}
         cycle |= {"areas_cpu_s": sum(used.values()), "cpu_s_by_area": used}
+        cycle |= running_period(usage, history, start, history.closed[number])
         cycle["savings"] = cycle["cost_on_plan"] - cycle["cost"]
         cycle["failed"] = cycle["verification_failed"] + cycle["unverifiable"]
         if (out / "summaries").exists():
@@ -336,6 +359,9 @@ COLUMNS = [
     ("cycle_s", "cycle s", ".2f"),
     ("gate_to_verified_s", "gate to last result s", ".2f"),
     ("areas_cpu_s", "areas' CPU s", ".2f"),
+    ("replaced", "outputs replaced", "d"),
+    ("running_cpu_s", "their CPU s", ".2f"),
+    ("running_s", "the last, s", ".2f"),
     ("private_mb", "private MB", ".0f"),
     ("on_fallback", "fallbacks", "d"),
     ("coarse", "coarse", "d"),
@@ -386,10 +412,17 @@ def show_phases(usage: Usage, history: History) -> None:
 
 
 def headline(cycles: list[Figures], total_cpu_s: float) -> str:
-    storms, calm = ([it["cycle_s"] for it in cycles if it["kind"] == k] for k in ["storm", "calm"])
-    figures = {"storm_s": storms[0], "last_storm_ratio": storms[-1] / storms[0]} if storms else {}
-    figures |= {"calm_s": statistics.median(calm)} if calm else {}
-    figures |= {"restart_s": cycles[-1]["restart_s"]} if "restart_s" in cycles[-1] else {}
+    storms, calm = ([it for it in cycles if it["kind"] == kind] for kind in ["storm", "calm"])
+    figures = {f"storm{n}_s": it["cycle_s"] for n, it in enumerate(storms, 1)}
+    if storms:
+        figures["storm_s"] = statistics.mean(it["cycle_s"] for it in storms)
+        figures["last_storm_ratio"] = storms[-1]["cycle_s"] / storms[0]["cycle_s"]
+        figures["storm_gate_s"] = statistics.mean(it["gate_to_verified_s"] for it in storms)
+    if calm:
+        figures["calm_s"] = statistics.median(it["cycle_s"] for it in calm)
+    if (last := cycles[-1])["kind"] == "restart":
+        figures |= {it: last[it] for it in ("restart_s", "starting_s")}
+        figures |= {"restart_storms": last["restart_s"] / storms[0]["cycle_s"]} if storms else {}
     figures |= {"areas_cpu_s": total_cpu_s, "private_mb": max(it["private_mb"] for it in cycles)}
     return " ".join(f"{name}={value:.2f}" for name, value in figures.items())
 
@@ -410,6 +443,7 @@ def arguments() -> argparse.Namespace:
     add("--calm", type=int, default=1, help="calm cycles after the storms")
     add("--end-charges", action="store_true", help="add those, and many charger profiles")
     add("--restart", action="store_true", help="add a last cycle in which every area restarts")
+    add("--gates-wait", action="store_true", help="tell areas so, which spares coarse summaries")
     add("--every", type=int, default=0, help="seconds between cycles, to count idle-time work too")
     add("--area-threads", type=int, help="if none, the drill's default")
     add("--phases", action="store_true", help="show each role's processor time in each phase")
@@ -440,7 +474,7 @@ def main() -> None:
             usage.follow(drill)
         if drill.returncode:
             sys.exit("the drill failed:\n" + "\n".join(log.read_text().splitlines()[-12:]))
-        history = History(out)
+        history = History(out, len(kinds))
         cycles = cycles_of(out, kinds, usage, history)
     if args.phases:
         show_phases(usage, history)

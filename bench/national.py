@@ -6,6 +6,7 @@ differ by up to 1%. As in a scheduler, a solve hurries after 30 s.
 """
 
 import argparse
+import re
 import resource
 import subprocess
 import sys
@@ -23,6 +24,14 @@ DAYS = {
     "9241": ("9241_pegase__sad", "--angles=30"),
     "9241-congested": ("9241_pegase__api", *CONGESTED),
 }
+
+
+def headline(said: str) -> str:
+    """Each cycle's seconds, and how its solve ended."""
+    first, then = re.findall(r"optimise \[([\d.]+), ([\d.]+)\] s", said)[0]
+    endings = re.findall(r"(?m)^(.*) after (\d+) steps.*savings kept (\S+)", said)[:2]
+    ended = "; ".join(f"{how} in {steps} steps, kept {kept}" for how, steps, kept in endings)
+    return f"first_s={first} next_s={then} ({ended})"
 
 
 def main() -> None:
@@ -48,11 +57,11 @@ def main() -> None:
             paths = [ROOT / "bench/national_fleet.py", args.cases / f"pglib_opf_case{case}.m"]
             subprocess.run([sys.executable, *paths, fleet, *flags], check=True)
         print(f"{fleet.name}:", flush=True)
-        subprocess.run(
-            [replay, fleet, fleet / "summaries", "--repeats=2", "--hurry-s=30"], check=True
-        )
+        command = [replay, fleet, fleet / "summaries", "--repeats=2", "--hurry-s=30"]
+        said = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
         peak_kb = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss
-        print(f"peak memory so far: {peak_kb * 1024 / 1e9:.1f} GB", flush=True)
+        print(f"{said}peak memory so far: {peak_kb * 1024 / 1e9:.1f} GB")
+        print(headline(said), flush=True)
 
 
 if __name__ == "__main__":
