@@ -30,6 +30,7 @@ mod reactive;
 mod rehearsal;
 mod sets;
 mod solver;
+mod spare_time;
 mod stand_ins;
 pub mod study;
 mod supplies;

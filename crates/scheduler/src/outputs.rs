@@ -13,7 +13,7 @@ use disk::{Disk, Lanes, RealDisk};
 use futures::FutureExt;
 use grid::PERIOD;
 use grid::table::{Cell, Writer};
-use optimiser::Haste;
+use optimiser::{Haste, Hurry};
 use protocol::{Client, Span};
 use serde_json::{Map, Value, json};
 use summary::{Header, Schedule, ScheduleId, Security, Violation};
@@ -25,7 +25,7 @@ use crate::alarms::{Alarm, Alarms};
 use crate::deliveries::Deliveries;
 use crate::listings::{self, LISTINGS, Listed};
 use crate::metrics::Metrics;
-use crate::{desk, reactive};
+use crate::{desk, reactive, spare_time};
 
 const JSON: &str = "schedule.json";
 const VIOLATIONS: &str = "violations.csv";
@@ -215,12 +215,12 @@ impl Keeper {
             Ok(false) => Haste::None,
             _ => Haste::Cancelled,
         };
-        let work = move || reactive::study(&inputs, &schedule, threads, &haste);
+        let work = move |haste: Hurry| reactive::study(&inputs, &schedule, threads, haste);
         // On busy cores its thread may take long to notice. It writes nothing, so it can be left behind.
         let found = tokio::select! {
             biased;
             () = async { _ = ended.changed().await } => None,
-            found = spawn_blocking(|| in_spare_time(work)) => found??,
+            found = spawn_blocking(move || spare_time::CORES.in_spare_time(&haste, work)) => found??,
         };
         let Some(found) = found else { return Ok(()) };
         if let Some(warning) = spawn_blocking(move || found.write(&folder)).await?? {
@@ -228,16 +228,6 @@ impl Keeper {
         }
         Ok(())
     }
-}
-
-/// On a thread of its own, since it can't have its priority back. Threads that it starts have the same.
-fn in_spare_time<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    let humbly = || {
-        _ = rustix::process::nice(19);
-        work()
-    };
-    std::thread::scope(|scope| scope.spawn(humbly).join())
-        .unwrap_or_else(|it| std::panic::resume_unwind(it))
 }
 
 pub fn names() -> impl Iterator<Item = String> {

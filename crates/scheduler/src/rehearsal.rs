@@ -235,6 +235,7 @@ impl Given {
             0 => Haste::Cancelled,
             _ => Haste::None,
         };
+        let _claim = crate::spare_time::CORES.claim();
         let (inputs, cycle) = (&self.inputs, &self.frozen.cycle);
         let Ok(outlooks) = inputs.outlooks(cycle.start, cycle.periods as usize) else {
             return false;

@@ -184,6 +184,7 @@ impl Solver {
                 tracing::debug!(cycle, waited_s, "every summary is prepared");
             }
             spawn_blocking(move || {
+                let _claim = crate::spare_time::CORES.claim();
                 let is_first = std::cell::Cell::new(true);
                 let solve = |haste: Hurry| match &given {
                     Ok((sets, earlier)) => {

@@ -75,6 +75,9 @@ pub(crate) struct Tariff {
 pub struct AreaSet {
     pub(crate) shape: Shape,
     points: start::Points,
+    /// A scheduler asks for these at each look at its fleet.
+    extremes: [[[f64; 2]; 2]; 2],
+    largest_miss: f64,
     /// No other set of this process has it.
     id: u64,
     /// What it was last found to be [within](Self::within) some bounds.
@@ -113,6 +116,10 @@ impl AreaSet {
                 None => Err(Unusable::Empty),
                 Some(it) if !is_sane(&it.centre) || !is_sane(&it.nearest) => Err(Unusable::Endless),
                 Some(points) => Ok(Self {
+                    extremes: [&points.nearest, &points.centre].map(|point| {
+                        extremes((0..shape.widths.len()).map(|period| exchange_in(point, period)))
+                    }),
+                    largest_miss: shape.largest_miss(),
                     shape,
                     points,
                     id: SETS_MADE.fetch_add(1, Ordering::Relaxed),
@@ -142,12 +149,12 @@ impl AreaSet {
 
     /// The least P and Q of the setpoints that are nearest its plan, and the most.
     pub fn extremes_on_plan(&self) -> [[f64; 2]; 2] {
-        extremes(self.exchanges_on_plan())
+        self.extremes[0]
     }
 
     /// The same of those from which a solve starts.
     pub fn extremes_at_start(&self) -> [[f64; 2]; 2] {
-        extremes((0..self.periods()).map(|period| exchange_in(self.centre(), period)))
+        self.extremes[1]
     }
 
     /// Whether its summary says how far forecast error may move it.
@@ -157,16 +164,7 @@ impl AreaSet {
 
     /// The largest figure of any period's miss or tolerance.
     pub fn largest_miss(&self) -> f64 {
-        let misses = self.shape.misses.iter();
-        let figures = misses.flat_map(|it| {
-            it.p_mw
-                .into_iter()
-                .chain(it.q_mvar)
-                .chain([it.of_loads_mva])
-        });
-        figures
-            .chain(self.shape.tolerances_mva.iter().copied())
-            .fold(0.0, f64::max)
+        self.largest_miss
     }
 
     /// Each period's P and Q on plan, whether or not the set holds them.

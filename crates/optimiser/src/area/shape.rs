@@ -114,6 +114,19 @@ impl Shape {
         })
     }
 
+    pub(super) fn largest_miss(&self) -> f64 {
+        let misses = self.misses.iter();
+        let figures = misses.flat_map(|it| {
+            it.p_mw
+                .into_iter()
+                .chain(it.q_mvar)
+                .chain([it.of_loads_mva])
+        });
+        figures
+            .chain(self.tolerances_mva.iter().copied())
+            .fold(0.0, f64::max)
+    }
+
     /// About how many products of a slack and a multiplier it has.
     pub(super) fn limits(&self) -> usize {
         let deviations = 4 * self.layout.periods;

@@ -32,7 +32,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::alarms::{Alarm, Alarms};
 use crate::gate::RETRY_PAUSE;
-use crate::inputs::{CASE, InputReader, PROFILES};
+use crate::inputs::{CASE, Doubts, InputReader, PROFILES};
 use crate::time::Time;
 use desk::Desk;
 pub use desk::{Shared, undated};
@@ -66,6 +66,7 @@ pub struct Deliveries {
     /// Held while settling.
     turn: Mutex<Option<settling::Tried>>,
     direct: direct::Direct,
+    doubts: Doubts,
 }
 
 impl Deliveries {
@@ -91,6 +92,7 @@ impl Deliveries {
             state: state.into(),
             turn: Mutex::default(),
             direct: direct::Direct::default(),
+            doubts: Doubts::default(),
         };
         _ = timeout(DISK_PATIENCE, deliveries.inlet.look()).await;
         deliveries.check_first().await.with_context(unusable)?;
@@ -211,7 +213,7 @@ impl Deliveries {
     pub fn doubts(&self) -> Vec<Alarm> {
         let (shared, reader) = (self.shared(), self.desk.state().reader.clone());
         match &shared.set.value {
-            Ok(inputs) => reader.doubts(inputs),
+            Ok(inputs) => self.doubts.of(reader, inputs),
             Err(_) if shared.version.version == 0 => {
                 let has_read = self.desk.state().has_read;
                 let lacks_any =

@@ -39,7 +39,7 @@ pub(crate) use fitting::{Past, layout_of};
 pub(crate) use lower::{Found, Lower};
 pub(crate) use origins::Origin;
 use outages::Outage;
-pub(crate) use reader::{InputReader, MOST_NEW_BYTES};
+pub(crate) use reader::{Doubts, InputReader, MOST_NEW_BYTES};
 use rows::Catalogue;
 use units::{Reading, Unit};
 

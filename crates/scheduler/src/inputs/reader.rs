@@ -1,7 +1,7 @@
 //! What a set of inputs must keep of the last one, and what is doubtful about one that is in force.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
 
 use documents::{Files, Reader};
 use jiff::Timestamp;
@@ -104,6 +104,34 @@ impl InputReader {
             alarms.push(Alarm::notice("forecast", text));
         }
         alarms
+    }
+}
+
+/// The last [doubts](InputReader::doubts) that were asked for. Each heartbeat carries them, and finding them takes a pass over the fleet.
+#[derive(Default)]
+pub struct Doubts(Mutex<(InputReader, Weak<Inputs>, Vec<Alarm>)>);
+
+impl Doubts {
+    pub fn of(&self, reader: InputReader, inputs: &Arc<Inputs>) -> Vec<Alarm> {
+        self.kept_or(reader, inputs, |reader| reader.doubts(inputs))
+    }
+
+    pub(super) fn kept_or(
+        &self,
+        reader: InputReader,
+        inputs: &Arc<Inputs>,
+        find: impl FnOnce(&InputReader) -> Vec<Alarm>,
+    ) -> Vec<Alarm> {
+        let (mut last, inputs) = (
+            self.0.lock().expect("no holder panics"),
+            Arc::downgrade(inputs),
+        );
+        if last.0 != reader || !last.1.ptr_eq(&inputs) {
+            last.2 = find(&reader);
+        }
+        // An equal list of areas takes the last one's place, so that the next comparison is of their addresses.
+        (last.0, last.1) = (reader, inputs);
+        last.2.clone()
     }
 }
 

@@ -61,6 +61,31 @@ fn any_refused_file_leaves_the_same_inputs_in_force() {
     }
 }
 
+#[test]
+fn doubts_are_found_again_only_for_other_inputs_or_another_fleet() {
+    let parse = || Arc::new(Inputs::parse(&files(&[TO_TWO, TO_THREE], "a,2", ""), None).unwrap());
+    let (doubts, first, second) = (Doubts::default(), parse(), parse());
+    let looks = [
+        (&first, "a", true),
+        (&first, "a", false),
+        (&first, "b", true),
+        (&first, "b", false),
+        (&second, "b", true),
+    ];
+    for (inputs, area, is_new) in looks {
+        let reader = InputReader {
+            areas: Some(Arc::new([area.into()].into())),
+            ..InputReader::default()
+        };
+        let mut was_sought = false;
+        let found = doubts.kept_or(reader.clone(), inputs, |it| {
+            was_sought = true;
+            it.doubts(inputs)
+        });
+        assert_eq!((found, was_sought), (reader.doubts(inputs), is_new));
+    }
+}
+
 pub const TO_TWO: &str = "1 2 0.01 0.1 0 90 0 0 0 0 1";
 pub const TO_THREE: &str = "1 3 0.01 0.1 0 90 0 0 0 0 1";
 const ACROSS: &str = "2 3 0.01 0.1 0 90 0 0 0 0 1";
