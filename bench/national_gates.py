@@ -8,6 +8,7 @@ their histories together in that folder, for `flexgate recheck` beside the read-
 import argparse
 import gzip
 import json
+import re
 from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
@@ -72,6 +73,29 @@ def gate_rows(calls: dict[str, list[Row]]) -> list[Row]:
     return rows
 
 
+def schedule_rows(folders: list[Path]) -> list[Row]:
+    """What the scheduler that published each said of it."""
+    log = "".join((it / "processes.log").read_text(errors="replace") for it in folders)
+    rows = {}
+    for cycle, line in re.findall(r"gate: published cycle=(\d+)(.*)", log):
+        said = dict(re.findall(r"(\w+)(?:=|: )([^ ,]+)", line))
+        cost, plan, bound = (float(said[f"cost{it}"]) for it in ("", "_on_plan", "_lower_bound"))
+        short = re.findall(rf"falls short: it (.*) cycle={cycle}\b", log)
+        unsecured = re.findall(r"not secure against (\d+)", " ".join(short))
+        others = (" ".join(re.split(r"\d|:", it)[0].split()) for it in short)
+        rows[int(cycle)] = {
+            "cycle": cycle,
+            "ending": said["ending"],
+            "went on from a rehearsal": said["is_resumed"],
+            "cost": f"{cost:.0f}",
+            "savings": f"{plan - cost:.0f}",
+            "proved": f"{(plan - cost) / ((plan - bound) or 1):.2%}",
+            "contingencies not secured": max(map(int, unsecured), default=0),
+            "it also": "; ".join(sorted({it for it in others if "not secure" not in it})),
+        }
+    return [rows[it] for it in sorted(rows)]
+
+
 def machine_rows(folders: list[Path]) -> list[Row]:
     rows = []
     for folder in folders:
@@ -116,6 +140,7 @@ def main() -> None:
     print_table(machine_rows(folders))
     if any(it.get("outcome") == "ok" for it in calls["receive"]):
         print_table(gate_rows(calls))
+        print_table(schedule_rows(folders))
     if args.join:
         join(folders, args.join)
 

@@ -5,6 +5,7 @@
     start HOST      the replicas' hosts first, then `form`, then the others. Again after a crash
     form            on one machine, which then conducts
     conduct         closes the gates that wait, and switches the ties
+    balanced        on the conductor, once the pool is: lets it close the first gate
     await CYCLE S   returns S seconds after that cycle opened, to time a fault
     read-back       on the conductor, once the last results are in, for `flexgate recheck`
     collect         puts the machine's calls, logs and history in RECORDS
@@ -16,6 +17,7 @@ Machines don't talk to each other: each learns from the registry when a cycle op
 
 import argparse
 import gzip
+import itertools
 import json
 import os
 import re
@@ -25,6 +27,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -34,13 +37,16 @@ import machine_record
 import spread_pool
 from many_machines import POOL, read_rows
 from national_day import PLAN
+from spread_pool import PERIOD
 
 Json = dict[str, Any]
 POOL_PORT, API_PORT = 7480, 7470
 # A storm comes long after its cycle has opened, but a gate that waits is timed.
-LOOKS_S, LAST_LOOKS_S = 2, 0.3
-WITNESSES = 20
-PERIOD = timedelta(minutes=15)
+LOOKS_S, LAST_LOOKS_S = 2, 0.2
+# With fewer areas than this left, the conductor looks again without waiting for its last answer.
+NEARLY, LOOKS_AT_ONCE = 60, 4
+WITNESSES, AT_ONCE = 20, 8
+BALANCED = "balanced"
 
 
 def unix(stamp: str) -> float:
@@ -85,6 +91,8 @@ class Day:
         # An area may read only itself, so its view of the cycle costs the registry little.
         area = min((self.fleet / "areas").iterdir()).name
         (self.admin / "glance.toml").write_text(config.replace('"keys"', f'"../area-{area}/keys"'))
+        for file in [] if self.args.sync_history else self.run.glob("cluster/*/config.toml"):
+            file.write_text(file.read_text().replace("sync_history = true\n", ""))
         if self.plan["pool"]:
             (self.run / POOL).mkdir()
             machines = [f"{it}={it}:{POOL_PORT}" for it in self.plan["pool"]]
@@ -104,7 +112,8 @@ class Day:
     def end(self, name: str) -> None:
         pid = self.records / f"{name}.pid"
         with suppress(OSError):
-            os.kill(int(pid.read_text()), signal.SIGTERM)
+            end = os.killpg if name == "conduct" else os.kill
+            end(int(pid.read_text()), signal.SIGTERM)
             while Path(f"/proc/{pid.read_text()}/cmdline").read_bytes():
                 time.sleep(0.1)
         pid.unlink(missing_ok=True)
@@ -164,10 +173,10 @@ class Day:
             return int(json.loads(status)["result"]["cycle"])
         return 0
 
-    def await_storm(self, cycle: Json) -> int:
-        """Returns its documents' revision, which is the same on every machine and after a crash."""
-        sleep_until(at := unix(cycle["opened_at"]) + self.plan["storm_s"])
-        return int(at * 1e6)
+    def storm_of(self, cycle: Json) -> tuple[int, float]:
+        """Its documents' revision and its time, which are the same everywhere and after a crash."""
+        at = unix(cycle["opened_at"]) + self.plan["storm_s"]
+        return int(at * 1e6), at
 
     def feed(self, host: str) -> None:
         own = set(self.own(host))
@@ -177,10 +186,16 @@ class Day:
                 self.set_clock(host, folder / "config.toml")
             if not planned["weather"]:
                 continue
-            revision = self.await_storm(cycle)
-            for area in own & planned["weather"].keys():
-                forecast = (self.fleet / planned["weather"][area]).read_bytes()
-                send(self.run / f"cluster/area-{area}/input", "profiles.csv", revision, forecast)
+            revision, at = self.storm_of(cycle)
+            sleep_until(at)
+            with ThreadPoolExecutor(AT_ONCE) as senders:
+                sent = []
+                for area in own & planned["weather"].keys():
+                    forecast = (self.fleet / planned["weather"][area]).read_bytes()
+                    folder = self.run / f"cluster/area-{area}/input"
+                    sent.append(senders.submit(send, folder, "profiles.csv", revision, forecast))
+            for it in sent:
+                it.result()
             for folder in schedulers:
                 for name, content in self.market(folder, cycle).items():
                     send(folder / "input", name, revision, content)
@@ -227,15 +242,45 @@ class Day:
             is_new = area["area"] not in stormed or unix(area["changed_at"]) > since
             return (is_new and area["waiting_since"] is None) or "uncertified" in str(area["basis"])
 
-        said = 0.0
-        while True:
+        def look() -> list[str]:
             areas = self.status("config")["exchange"]["areas"]
-            if not (left := [it["area"] for it in areas if not is_ready(it)]):
-                return
-            if time.time() > said + 5:
-                said, owed = time.time(), sum(it["results_owed"] for it in areas)
-                print(f"{said:.1f} awaits {len(left)} areas, as {left[0]}, and {owed} results")
-            time.sleep(min(2 * LOOKS_S, LAST_LOOKS_S + len(left) / 500))
+            return [it["area"] for it in areas if not is_ready(it)]
+
+        looks: set[Future[list[str]]] = set()
+        pool, said, left = ThreadPoolExecutor(LOOKS_AT_ONCE), 0.0, NEARLY
+        while left:
+            if len(looks) < (LOOKS_AT_ONCE if left < NEARLY else 1):
+                looks.add(pool.submit(look))
+            done, looks = wait(looks, LAST_LOOKS_S, FIRST_COMPLETED)
+            for areas in sorted((it.result() for it in done), key=len)[:1]:
+                left = len(areas)
+                if areas and time.time() > said + 5:
+                    print(f"{(said := time.time()):.1f} awaits {left} areas, as {areas[0]}")
+                time.sleep(min(LOOKS_S, left / 2000))
+        pool.shutdown(wait=False)
+
+    def await_balance(self) -> None:
+        """The manual has a pool balanced once every area has a summary, on quiet machines."""
+        print(f"{time.time():.1f} waits for the pool to be balanced")
+        while not (self.records / BALANCED).exists():
+            time.sleep(LAST_LOOKS_S)
+        self.await_summaries({}, 0)
+
+    def count_coarse(self, cycle: Json) -> None:
+        sleep_until(unix(cycle["opened_at"]) + self.plan["gate_s"])
+        exchange = self.status("config")["exchange"]
+        if exchange["cycle"]["number"] == cycle["number"]:
+            count = sum("coarse" in str(it["basis"]) for it in exchange["areas"])
+            print(f"{time.time():.1f} gate {cycle['number']} has {count} coarse summaries")
+
+    def switch(self, cycle: Json, feeders: dict[str, str]) -> None:
+        def order(count: int, tie: str) -> None:
+            # Just after the cycle's first reading, as in a drill.
+            at = datetime.fromisoformat(cycle["start"]) + timedelta(milliseconds=count)
+            self.administer("set-feeder", tie, feeders[tie], f"--at={at.isoformat()}")
+
+        with ThreadPoolExecutor(AT_ONCE) as pool:
+            list(pool.map(order, itertools.count(1), feeders))
 
     def conduct(self) -> None:
         apis = [f"http://{it}:{API_PORT}" for it in self.plan["pool"]]
@@ -244,18 +289,20 @@ class Day:
             pool.begin()
         for cycle, planned in self.cycles([]):
             print(f"{unix(cycle['opened_at']):.1f} cycle {cycle['number']} opened")
-            revision = self.await_storm(cycle) if planned["weather"] else 0
-            storm = [planned["weather"], revision]
+            revision, at = self.storm_of(cycle) if planned["weather"] else (0, 0)
+            storm = [planned["weather"], revision, at]
             threading.Thread(target=pool.storm, args=storm, daemon=True).start()
+            sleep_until(at)
             self.note(planned["weather"])
-            for count, (tie, feeder) in enumerate(planned["feeders"].items(), 1):
-                # Just after the cycle's first reading, as in a drill.
-                at = datetime.fromisoformat(cycle["start"]) + timedelta(milliseconds=count)
-                self.administer("set-feeder", tie, feeder, f"--at={at.isoformat()}")
-            if planned["kind"] != "clock":
-                self.await_summaries(planned["weather"], revision / 1e6)
-                print(f"{time.time():.1f} closes gate {cycle['number']}")
-                self.administer("close", str(cycle["number"]))
+            self.switch(cycle, planned["feeders"])
+            if planned["kind"] == "clock":
+                self.count_coarse(cycle)
+                continue
+            self.await_summaries(planned["weather"], at)
+            if apis and cycle["number"] == 1:
+                self.await_balance()
+            print(f"{time.time():.1f} closes gate {cycle['number']}")
+            self.administer("close", str(cycle["number"]))
         self.await_summaries({}, 0)
         print(f"{time.time():.1f} the day is over")
 
@@ -285,6 +332,11 @@ def main() -> None:
     for folder in "--fleet", "--run", "--records":
         parser.add_argument(folder, type=lambda it: Path(it).resolve(), required=True)
     parser.add_argument("--carrier", help="a program that carries the traffic, such as a tunnel")
+    parser.add_argument(
+        "--sync-history",
+        action="store_true",
+        help="for `prepare`, if a fault may drop RUN's unsynced writes. It slows every call",
+    )
     parser.add_argument("step", nargs="+")
     day = Day(args := parser.parse_args())
     match args.step:
@@ -300,6 +352,8 @@ def main() -> None:
             day.launch("conduct", day.again("conduct"))
         case ["conduct"]:
             day.conduct()
+        case ["balanced"]:
+            (day.records / BALANCED).touch()
         case ["await", cycle, seconds]:
             day.wait(int(cycle), float(seconds))
         case ["read-back"]:

@@ -13,6 +13,7 @@ The [docs](../README.md) describe the present.
 | | [national-exchange](national-exchange.md) | What limits 3,800 areas on many machines |
 | | [national-cycle](national-cycle.md) | The national runs of 0.6.0, and each stage's roofline |
 | | [national-day](national-day.md) | The full size as it is really run, and where its time goes |
+| | [national-halved](national-halved.md) | 0.6.0 and the faster code, in turn on the same many machines |
 | | [final-check-0.6.0](final-check-0.6.0.md) | What an independent check of clients' records found |
 | | [where-time-goes](where-time-goes.md) | What the machines do in each phase of a national cycle |
 | | [one-of-each](one-of-each.md) | One solver and one meaning for a name, and why two physics stay |
