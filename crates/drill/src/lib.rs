@@ -44,6 +44,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub use drill::{drill, recheck};
+pub use os::obey_drill;
 pub use report::Report;
 pub use rogue::Rogue;
 pub use sender::Sent;

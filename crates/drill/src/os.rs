@@ -14,23 +14,38 @@ pub struct Usage {
     pub cpu_s: f64,
 }
 
+/// Tells a child its parent's ID and its own niceness.
+const PARENT_VARIABLE: &str = "FLEXGATE_DRILL_PARENT";
+
 /// Makes the child die with the thread that starts it, even while paused, and sets its niceness.
-#[allow(unsafe_code)]
+///
+/// The child does that itself, in [`obey_drill`]. A `pre_exec` would make each start copy the drill's
+/// page tables, so that restarting a fleet would take time by the square of its size.
 pub fn bind_to_parent(command: &mut Command, nice: i32) {
-    let parent = process::getpid();
-    let prepare = move || {
-        process::set_parent_process_death_signal(Some(Signal::KILL))?;
-        if process::getppid() != Some(parent) {
-            return Err(io::ErrorKind::BrokenPipe.into());
-        }
-        process::nice(nice)?;
-        // A full disk fails a write, but the file size limit that stands in for one would kill.
-        // SAFETY: ignoring a signal installs no handler.
-        unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
-        Ok(())
+    command.env(PARENT_VARIABLE, format!("{} {nice}", std::process::id()));
+}
+
+/// Does nothing unless a drill started this process. Call it before any thread starts.
+///
+/// One that is paused before this call can't outlive the drill either: the kernel hangs up on a
+/// stopped process whose group is orphaned.
+#[allow(unsafe_code)]
+pub fn obey_drill() -> anyhow::Result<()> {
+    let told = std::env::var(PARENT_VARIABLE).unwrap_or_default();
+    let Some((parent, nice)) = told.split_once(' ') else {
+        return Ok(());
     };
-    // SAFETY: between fork and exec, `prepare` only makes system calls and never allocates.
-    unsafe { std::os::unix::process::CommandExt::pre_exec(command, prepare) };
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    let has_parent = process::getppid() == Pid::from_raw(parent.parse()?);
+    anyhow::ensure!(has_parent, "the drill has ended");
+    process::nice(nice.parse()?)?;
+    // SAFETY: ignoring a signal installs no handler, and no other thread reads the environment yet.
+    unsafe {
+        // A full disk fails a write, but the file size limit that stands in for one would kill.
+        libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
+        std::env::remove_var(PARENT_VARIABLE);
+    }
+    Ok(())
 }
 
 pub fn set_paused(pid: Pid, paused: bool) -> io::Result<()> {

@@ -23,6 +23,9 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    if drill::obey_drill().is_err() {
+        return ExitCode::FAILURE;
+    }
     let cli = Cli::parse();
     let _log = log::Log::start(cli.log_json, cli.command.runs_for_good());
     match cli.command.run(cli.log_json) {
