@@ -5,9 +5,11 @@ use std::collections::HashMap;
 use grid::Complex;
 
 use crate::area::{AreaSet, Point, Tariff, exchange_in};
+use crate::audit::Stated;
 use crate::crew::Crew;
 use crate::joint::Joint;
 use crate::leads::{Listener, Sentinel};
+use crate::margin::stated;
 use crate::network::{CLEAR_SHARE, Dispatch, Model, SLIGHT_SHARE, Site, weighed};
 use crate::ramp::{Slopes, Warm, join, join_afresh};
 use crate::secure::{dispatch_securely, dispatch_somehow, scout_plans};
@@ -27,6 +29,8 @@ pub struct Day<'a> {
     pub flexible: Vec<Flexible<'a>>,
     /// What the other areas exchange, for each period and site.
     pub fixed: Vec<Vec<Complex>>,
+    /// By period, if it has contingencies that will be audited.
+    pub misses: Vec<Stated>,
     /// Whether its plans are those that the areas would have with no orders. Such a day is only priced.
     pub ignores_orders: bool,
     /// Whether its search should keep a start for a later one, and who else is told of that.
@@ -288,7 +292,12 @@ impl<'a> Day<'a> {
         }
         // A team then reads and writes few parts of each period's lists.
         flexible.sort_by_key(|area| area.site);
+        let is_audited = |it: &Conditions| it.watch.is_some() && it.margins.are_needed();
         Self {
+            misses: match outlooks.iter().any(is_audited) {
+                true => stated(rules, outlooks.len(), areas),
+                false => Vec::new(),
+            },
             crew,
             slopes: Slopes::new(&model, outlooks),
             model,

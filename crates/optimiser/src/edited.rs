@@ -76,7 +76,7 @@ impl Edited {
                     states: periods[some.clone()].iter().collect(),
                     misses: &misses[some.clone()],
                 };
-                for (period, strains) in some.zip(audit.branches(crew, &|| true)) {
+                for (period, strains) in some.zip(audit.branches(crew, &[], &|| true)) {
                     let found = strains.found.iter().chain(&strains.worsened);
                     shortages.extend(found.map(|it| it.named(grid, rules, period as u32)));
                 }

@@ -2,14 +2,16 @@
 //!
 //! It is given only the inputs and the dispatch, and nothing that a solve has estimated or chosen. So what a solve
 //! overlooks is found here. `stated` adds up what each bus may miss, `corner` finds the worst miss for one branch,
-//! and `branches` and `voltages` put such misses through the AC power flow.
+//! a `screen` leaves the few branches and trips that are in doubt, and `branches` and `voltages` put such misses through the AC power flow.
 
 mod branches;
 mod corner;
+mod screen;
 mod stated;
 mod voltages;
 
 pub use branches::{Strain, Strains};
+pub use screen::Screened;
 pub use stated::{Site, Stated, of_loads};
 
 use crate::crew::Crew;
@@ -27,9 +29,16 @@ pub struct Audit<'a> {
 
 impl Audit<'_> {
     /// By period. It asks before each few contingencies whether there is time for them.
-    pub fn branches(&self, crew: &Crew, has_time: &(dyn Fn() -> bool + Sync)) -> Vec<Strains> {
+    ///
+    /// It goes on from an earlier screen of its own, if that was of the very same dispatch and misses.
+    pub fn branches(
+        &self,
+        crew: &Crew,
+        earlier: &[&Screened],
+        has_time: &(dyn Fn() -> bool + Sync),
+    ) -> Vec<Strains> {
         let work = |point: &Point, stated: &Stated, all: &mut Strains| {
-            branches::add_island(point, stated, has_time, all);
+            branches::add_island(point, stated, earlier, has_time, all);
         };
         self.by_period(crew, &self.rules.contingencies, Strains::default(), work)
     }

@@ -1,9 +1,9 @@
 //! What the areas at each bus may draw besides their setpoints, in one period.
 
-use std::collections::BTreeMap;
-
 use grid::Complex;
 use summary::Miss;
+
+use crate::outage::Point;
 
 /// By Hoeffding's inequality, independent and unbiased errors pass so many times the root of the sum of
 /// their squares with a chance under 1.2%, even if each is always at an end of its range.
@@ -17,7 +17,7 @@ pub fn of_loads(sum: f64, squares: f64, are_independent: bool) -> f64 {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Stated {
     /// In order of bus. Those that may miss nothing are left out.
     pub sites: Vec<Site>,
@@ -25,7 +25,7 @@ pub struct Stated {
 }
 
 /// A box for the weather's part, widened by two discs.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Site {
     pub bus: usize,
     /// The box's middle, and its half widths.
@@ -38,29 +38,36 @@ pub struct Site {
 }
 
 impl Stated {
-    /// Takes each area's bus, its tolerance in MVA, and what its stated errors add.
-    pub fn new(
-        areas: impl Iterator<Item = (usize, (f64, Miss))>,
-        are_loads_independent: bool,
-    ) -> Self {
-        let mut sites = BTreeMap::<_, Site>::new();
-        for (bus, (tolerance, miss)) in areas.filter(|it| it.1 != (0.0, Miss::default())) {
-            let (site, loads) = (sites.entry(bus).or_default(), miss.of_loads_mva);
-            let [under, over] = [0, 1].map(|way| {
-                let [p, q] = [miss.p_mw, miss.q_mvar].map(|it| (it[way] - loads).max(0.0));
-                Complex::new(p, q)
-            });
-            site.bus = bus;
-            site.middle += 0.5 * (over - under);
-            site.half += 0.5 * (over + under);
-            site.tolerance += tolerance;
-            site.loads += loads;
-            site.squares += loads * loads;
-        }
+    pub fn none(are_loads_independent: bool) -> Self {
         Self {
-            sites: sites.into_values().collect(),
+            sites: Vec::new(),
             are_loads_independent,
         }
+    }
+
+    /// Takes an area's tolerance in MVA, and what its stated errors add. Areas come in order of bus.
+    pub fn add(&mut self, bus: usize, (tolerance, miss): (f64, Miss)) {
+        if (tolerance, miss) == (0.0, Miss::default()) {
+            return;
+        }
+        let mut site = self.sites.pop_if(|it| it.bus == bus).unwrap_or_default();
+        let loads = miss.of_loads_mva;
+        let [under, over] = [0, 1].map(|way| {
+            let [p, q] = [miss.p_mw, miss.q_mvar].map(|it| (it[way] - loads).max(0.0));
+            Complex::new(p, q)
+        });
+        site.bus = bus;
+        site.middle += 0.5 * (over - under);
+        site.half += 0.5 * (over + under);
+        site.tolerance += tolerance;
+        site.loads += loads;
+        site.squares += loads * loads;
+        self.sites.push(site);
+    }
+
+    /// `None` if nothing may be missed there.
+    pub fn on_island(&self, point: &Point) -> Option<Self> {
+        Some(self.on(|bus| point.topology.is_live[bus])).filter(|it| !it.sites.is_empty())
     }
 
     pub(super) fn on(&self, is_live: impl Fn(usize) -> bool) -> Self {

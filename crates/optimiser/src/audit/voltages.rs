@@ -51,7 +51,6 @@ fn first_order(point: &Point, sites: &[Site]) -> Vec<([f64; 2], [f64; 4])> {
     let mut sweep = Sweep::new(point);
     let mut sums = vec![[F32s::ZERO; 4]; point.voltages.len()];
     for sites in sites.chunks(TRIALS) {
-        let [of_p, of_q] = sweep.voltage_shares(sites.iter().map(|it| it.bus));
         let lanes = |value: fn(&Site) -> f64| {
             F32s(std::array::from_fn(|lane| {
                 sites.get(lane).map_or(0.0, value) as f32
@@ -64,13 +63,13 @@ fn first_order(point: &Point, sites: &[Site]) -> Vec<([f64; 2], [f64; 4])> {
             let radius = radius.load(simd);
             let (half_p, half_q) = (half[0].load(simd), half[1].load(simd));
             let aslant = radius * std::f32::consts::FRAC_1_SQRT_2;
-            for ((p, q), sums) in of_p.iter().zip(&of_q).zip(&mut sums) {
-                let (p, q) = (p.load(simd), q.load(simd));
+            sweep.voltage_shares(simd, sites.iter().map(|it| it.bus), #[inline(always)] |bus, p, q| {
+                let sums = &mut sums[bus];
                 sums[0].accumulate(p * middle[0].load(simd) + q * middle[1].load(simd));
                 sums[1].accumulate(p.abs() * half_p + q.abs() * half_q + (p * p + q * q).sqrt() * radius);
                 sums[2].accumulate(p * (half_p + aslant));
                 sums[3].accumulate(q * (half_q + aslant));
-            }
+            });
         });
     }
     Vec::from_iter(sums.into_iter().map(|sums| {

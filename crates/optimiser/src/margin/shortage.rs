@@ -47,7 +47,10 @@ pub fn shortages(day: &Day, areas: &[Area], schedule: &Candidate, haste: Hurry) 
         states: schedule.periods.iter().map(|it| &it.state).collect(),
         misses: &stated(rules, day.outlooks.len(), areas),
     };
-    let strains = audit.branches(day.crew, &|| haste() < Haste::Overdue);
+    let checks = schedule.periods.iter().flat_map(|it| &it.checked);
+    let screened =
+        Vec::from_iter(checks.flat_map(|it| it.iter().flat_map(|it| it.screened.as_deref())));
+    let strains = audit.branches(day.crew, &screened, &|| haste() < Haste::Overdue);
     let periods = || day.outlooks.iter().zip(&audit.states).zip(&strains);
     let news = day.crew.map(periods(), |((outlook, state), strains)| {
         match is_flooded(grid, outlook, state) {

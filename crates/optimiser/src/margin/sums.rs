@@ -157,10 +157,15 @@ fn add_island(
 
 /// By period.
 pub fn stated(rules: &Rules, periods: usize, areas: &[Area]) -> Vec<Stated> {
-    Vec::from_iter((0..periods).map(|period| {
-        let each = areas.iter().map(|it| (it.bus.0, it.may_miss(period)));
-        Stated::new(each, rules.are_loads_independent)
-    }))
+    let mut order = Vec::from_iter(areas);
+    order.sort_by_key(|it| it.bus);
+    let mut all = vec![Stated::none(rules.are_loads_independent); periods];
+    for area in order {
+        for (period, stated) in all.iter_mut().enumerate() {
+            stated.add(area.bus.0, area.may_miss(period));
+        }
+    }
+    all
 }
 
 fn by_bus(periods: &[Stated]) -> BTreeMap<usize, Vec<Sums>> {

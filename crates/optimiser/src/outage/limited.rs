@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use grid::Complex;
 
-use super::{Point, Sweep, TRIALS, Trial};
+use super::{Marks, Point, Sweep, TRIALS, Trial};
 use crate::Role;
 
 /// Less than this past a limit is within it.
@@ -25,6 +25,8 @@ pub struct Limited<'a> {
     /// The buses that generators hold, and those generators' rows.
     held: Vec<usize>,
     holders: Vec<Vec<usize>>,
+    /// Their [room](Self::room_left) while all of them run, unless a capability curve makes it depend on the response.
+    rooms: Vec<Option<[f64; 2]>>,
 }
 
 fn room(point: &Point, row: usize, mw: f64) -> [f64; 2] {
@@ -38,21 +40,33 @@ impl<'a> Limited<'a> {
         for (row, unit) in point.running().filter(|it| it.1.holds_voltage) {
             holders.entry(unit.bus).or_default().push(row);
         }
+        let rooms = holders.values().map(|rows: &Vec<usize>| {
+            rows.iter().try_fold([0.0; 2], |sums, &row| {
+                let own = room(point, row, 0.0);
+                let is_fixed = point.grid.case().generators[row].capability.is_none();
+                is_fixed.then(|| [0, 1].map(|side| sums[side] + own[side]))
+            })
+        });
         Self {
             point,
+            rooms: rooms.collect(),
             sweep: Sweep::thorough(point),
             held: holders.keys().copied().collect(),
             holders: holders.into_values().collect(),
         }
     }
 
-    /// Calls `read` after each sweep with its trials, and with the lane and the place in `trials` of each that has ended.
+    pub fn marks(&self, marks: Vec<f32>) -> Marks {
+        self.sweep.marks(vec![marks])
+    }
+
+    /// Calls `read` after each sweep in which some trials end: with all of its trials, and with the lane and the place in `trials` of each of those.
     /// Returns `None` if it was no longer wanted.
     pub fn solve(
         &mut self,
         trials: &[Trial],
         is_wanted: &dyn Fn() -> bool,
-        mut read: impl FnMut(&Sweep, &[Trial], &[(usize, usize)]),
+        mut read: impl FnMut(&mut Sweep, &[Trial], &[(usize, usize)]),
     ) -> Option<()> {
         let mut open = Vec::from_iter((0..trials.len()).map(|at| (at, Spent::new(), 0.0)));
         let mut round = 0;
@@ -75,17 +89,24 @@ impl<'a> Limited<'a> {
                         None => ended.push((lane, *at)),
                     }
                 }
-                read(&self.sweep, &trials, &ended);
+                if !ended.is_empty() {
+                    read(&mut self.sweep, &trials, &ended);
+                }
             }
         }
         Some(())
     }
 
     /// How far the Q of the generators that are left at a held bus can fall and rise, after this response.
+    #[inline]
     fn room_left(&self, trial: &Trial, at: usize, response: f64) -> [f64; 2] {
-        let left = self.holders[at]
-            .iter()
-            .filter(|row| !trial.outage.generators.contains(row));
+        let (lost, rows) = (&trial.outage.generators, self.holders[at].iter());
+        if let Some(room) = self.rooms[at]
+            && (lost.is_empty() || !rows.clone().any(|it| lost.contains(it)))
+        {
+            return room;
+        }
+        let left = rows.filter(|row| !lost.contains(row));
         left.fold([0.0; 2], |sums, &row| {
             let unit = self.point.units[row].expect("a holder runs");
             let mw = unit.output.re + unit.weights[trial.weighting] * response;

@@ -6,7 +6,7 @@
 //!
 //! `topology` says what each contingency takes away, and `point` what that changes in one period.
 //! The `sweep` solves sixteen such trials at once on the intact grid's `jacobian`, each with its own
-//! `correction`, and leaves to `newton` those that it can't.
+//! `correction`, and leaves to `newton` those that it can't. A `survey` takes many through that, and hands the results out.
 
 mod correction;
 mod jacobian;
@@ -18,7 +18,10 @@ mod progress;
 mod response;
 mod shares;
 mod sharing;
+mod survey;
 mod sweep;
+#[cfg(test)]
+mod tests;
 mod topology;
 mod what_if;
 
@@ -26,6 +29,7 @@ pub use jacobian::{End, Pair, apply, apply_transposed};
 pub use limited::Limited;
 pub use linear::Linear;
 pub use point::{Point, Trial, Unit};
-pub use sweep::{Doubt, Sweep, TRIALS};
+pub use survey::{Reader, survey};
+pub use sweep::{Doubt, High, Marks, Sweep, TRIALS};
 pub use topology::{Outage, Topology};
 pub use what_if::WhatIf;

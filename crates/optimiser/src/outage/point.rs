@@ -41,7 +41,7 @@ impl Converter {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Unit {
     pub bus: usize,
     pub output: Complex,

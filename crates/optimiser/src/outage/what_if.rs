@@ -160,21 +160,17 @@ impl WhatIf<'_> {
 
 fn within_q_limits(point: &Point, trial: &Trial) -> Option<Solution> {
     let mut found = None;
-    Limited::new(point).solve(
-        std::slice::from_ref(trial),
-        &|| true,
-        |sweep, last, ended| {
-            // A sweep is in single precision.
-            if !ended.is_empty() && sweep.is_solved[0] {
-                found = newton::solve(
-                    point,
-                    &last[0],
-                    |bus| sweep.change(0, bus),
-                    sweep.response(0),
-                );
-            }
-        },
-    );
+    Limited::new(point).solve(std::slice::from_ref(trial), &|| true, |sweep, last, _| {
+        // A sweep is in single precision.
+        if sweep.is_solved[0] {
+            found = newton::solve(
+                point,
+                &last[0],
+                |bus| sweep.change(0, bus),
+                sweep.response(0),
+            );
+        }
+    });
     found
 }
 

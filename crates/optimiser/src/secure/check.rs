@@ -1,13 +1,15 @@
 //! What some contingencies would do to one period's dispatch.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use grid::Complex;
 
 use super::guard::{Key, Subject};
 use super::reserve::Room;
+use crate::audit::{Screened, Stated};
 use crate::margin::Margins;
-use crate::outage::{Point, Sweep};
+use crate::outage::{Doubt, High, Point, Reader, Sweep, Trial, survey};
 use crate::transmission::{AS_IT_WAS, SECURE, loading};
 use crate::{Haste, Hurry};
 
@@ -51,6 +53,8 @@ pub struct Checked {
     pub unchecked: Vec<usize>,
     /// The true values of the subjects that were asked for.
     pub values: BTreeMap<Key, Complex>,
+    /// The audit's pass over the contingencies, if this check was read from that.
+    pub screened: Option<Arc<Screened>>,
 }
 
 pub fn value(sweep: &Sweep, lane: usize, subject: Subject) -> Option<Complex> {
@@ -67,57 +71,107 @@ pub fn check(
     point: &Point,
     sweep: &mut Sweep,
     contingencies: impl Iterator<Item = usize>,
-    (asked, margins): (&[Key], &Margins),
+    given: (&[Key], &Margins),
     haste: Hurry,
 ) -> Checked {
-    let places = 0..point.grid.branches.len();
-    let ratings: Vec<_> = places
-        .clone()
-        .map(|it| point.grid.rating_after_trips(it))
-        .collect();
-    let shares: Vec<_> = places
-        .map(|it| loading(point.flow(it)) / ratings[it] + AS_IT_WAS)
-        .collect();
-    let full = shares.iter().filter(|it| **it > LISTED).count();
-    let mut found = Checked {
-        is_abridged: full * point.topology.outages.len() > MOST_LISTED,
-        ..Checked::default()
-    };
-    let most = if found.is_abridged { SECURE } else { LISTED };
-    let sizes = Vec::from_iter((0..ratings.len()).map(|it| margins.needed(it).size()));
-    let mark = |((share, mva), margin): ((&f64, &f64), &f64)| {
-        (share.clamp(NOTED - margin / mva, most) * mva) as f32
-    };
-    let marks = Vec::from_iter(shares.iter().zip(&ratings).zip(&sizes).map(mark));
-    let room = Room::new(point);
-    for (contingencies, trials) in point.in_batches(contingencies) {
-        let trials = &trials;
-        if haste() >= Haste::Overdue {
-            found.unchecked.extend(contingencies);
-            continue;
+    let (mut checker, has_time) = (Checker::new(point, given), || haste() < Haste::Overdue);
+    survey(point, sweep, contingencies, &has_time, &mut [&mut checker]);
+    checker.finish()
+}
+
+/// The same for every contingency. An audit of these misses needs the same power flows, so it solves them for both.
+pub fn check_with_audit(
+    point: &Point,
+    sweep: &mut Sweep,
+    stated: Stated,
+    given: (&[Key], &Margins),
+    haste: Hurry,
+) -> Checked {
+    let (mut checker, has_time) = (Checker::new(point, given), || haste() < Haste::Overdue);
+    let screened = Screened::new(point, sweep, stated, &has_time, Some(&mut checker));
+    Checked {
+        screened: Some(screened.into()),
+        ..checker.finish()
+    }
+}
+
+struct Checker<'a> {
+    point: &'a Point<'a>,
+    asked: &'a [Key],
+    margins: &'a Margins,
+    room: Room<'a>,
+    /// By branch: its rating, the share of that which counts as its intact loading, and its margin.
+    ratings: Vec<f64>,
+    shares: Vec<f64>,
+    sizes: Vec<f64>,
+    found: Checked,
+}
+
+impl<'a> Checker<'a> {
+    fn new(point: &'a Point<'a>, (asked, margins): (&'a [Key], &'a Margins)) -> Self {
+        let places = 0..point.grid.branches.len();
+        let ratings = Vec::from_iter(places.clone().map(|it| point.grid.rating_after_trips(it)));
+        let share = |place| loading(point.flow(place)) / ratings[place] + AS_IT_WAS;
+        let shares = Vec::from_iter(places.clone().map(share));
+        let full = shares.iter().filter(|it| **it > LISTED).count();
+        Self {
+            point,
+            asked,
+            margins,
+            room: Room::new(point),
+            ratings,
+            shares,
+            sizes: places.map(|it| margins.needed(it).size()).collect(),
+            found: Checked {
+                is_abridged: full * point.topology.outages.len() > MOST_LISTED,
+                ..Checked::default()
+            },
         }
-        sweep.solve(trials);
-        let mut spreads = Vec::new();
-        if margins.are_needed() {
-            let of_unit = |row: usize| margins.of_generator(point, row).size().into();
-            let doubts = trials
-                .iter()
-                .map(|it| point.doubts(it, |at| sizes[at], of_unit));
-            spreads = sweep.spread(trials, doubts.collect());
-        }
-        sweep.scan_with(trials, &marks, &spreads, |lane, place, mva| {
-            let room = sizes[place] as f32 + spreads.get(place).map_or(0.0, |it| it.0[lane]);
-            found.hits.push(Hit {
-                contingency: contingencies[lane] as u32,
-                place: place as u32,
-                share: mva / ratings[place] as f32,
-                with_misses: (mva + room) / ratings[place] as f32,
-            });
-        });
+    }
+
+    fn finish(mut self) -> Checked {
+        self.found.sort();
+        self.found
+    }
+}
+
+impl Reader for Checker<'_> {
+    fn marks(&self) -> Vec<f32> {
+        let most = if self.found.is_abridged {
+            SECURE
+        } else {
+            LISTED
+        };
+        let mark = |((share, mva), margin): ((&f64, &f64), &f64)| {
+            (share.clamp(NOTED - margin / mva, most) * mva) as f32
+        };
+        let branches = self.shares.iter().zip(&self.ratings).zip(&self.sizes);
+        branches.map(mark).collect()
+    }
+
+    fn doubts(&self, trial: &Trial) -> Option<Vec<Doubt>> {
+        let of_unit = |row: usize| self.margins.of_generator(self.point, row).size().into();
+        (self.margins.are_needed()).then(|| self.point.doubts(trial, |at| self.sizes[at], of_unit))
+    }
+
+    fn read(
+        &mut self,
+        sweep: &Sweep,
+        (contingencies, trials): (&[usize], &[Trial]),
+        highs: &[High],
+    ) {
+        let found = &mut self.found;
+        found.hits.extend(highs.iter().map(|it| {
+            let rating = self.ratings[it.place] as f32;
+            Hit {
+                contingency: contingencies[it.lane] as u32,
+                place: it.place as u32,
+                share: it.mva / rating,
+                with_misses: (it.mva + (self.sizes[it.place] as f32 + it.spread)) / rating,
+            }
+        }));
         for (lane, (&contingency, trial)) in contingencies.iter().zip(trials).enumerate() {
-            found
-                .hard
-                .extend(sweep.is_hard[lane].then_some(contingency));
+            (found.hard).extend(sweep.is_hard[lane].then_some(contingency));
             if !sweep.is_solved[lane] {
                 found.unsolved.push(contingency);
                 continue;
@@ -126,15 +180,17 @@ pub fn check(
             found.responses.push(Response {
                 contingency,
                 mw,
-                excess: room.excess(trial, mw),
+                excess: self.room.excess(trial, mw),
             });
-            let asked = asked[asked.partition_point(|it| it.0 < contingency)..].iter();
+            let asked = self.asked[self.asked.partition_point(|it| it.0 < contingency)..].iter();
             let asked = asked.take_while(|it| it.0 == contingency);
             (found.values).extend(asked.filter_map(|key| Some((*key, value(sweep, lane, key.1)?))));
         }
     }
-    found.sort();
-    found
+
+    fn skip(&mut self, contingencies: &[usize]) {
+        self.found.unchecked.extend(contingencies);
+    }
 }
 
 impl Checked {

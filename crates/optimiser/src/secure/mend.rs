@@ -45,7 +45,7 @@ pub fn mend_apart(day: &Day, schedule: &mut Candidate, haste: Hurry) {
             if !found.is_balanced || found.penalty > best.penalty || found.cost >= best.cost {
                 break;
             }
-            surprise = check_one(&day.model, &day.outlooks[period], &mut found, haste);
+            surprise = check_one(day, period, &mut found, haste);
             if found.cost < best.cost && haste() < Haste::Overdue {
                 // Neither a held area nor a confined unit can set a price, as each does in the optimum.
                 found.state.prices = best.state.prices;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use super::set_watches;
 use crate::conditions::Conditions;
 use crate::crew::Crew;
-use crate::outage::{Limited, Point, Sweep, Trial};
+use crate::outage::{High, Limited, Marks, Point, Sweep, Trial};
 use crate::transmission::SECURE;
 use crate::{GridState, Haste, Hurry, Outlook, Rules, Transmission};
 
@@ -68,16 +68,14 @@ pub fn reactive_study(
 
 struct Study<'a> {
     point: &'a Point<'a>,
-    /// Each branch's loading from which it is overloaded.
-    marks: Vec<f32>,
     /// Each bus's voltage, and its range, which takes that in.
     voltages: Vec<(f64, [f64; 2])>,
+    /// The same ranges for [`Sweep::buses_outside`], and a little narrower than what passes.
+    growths: Vec<[f32; 2]>,
 }
 
 impl<'a> Study<'a> {
     fn new(point: &'a Point<'a>) -> Self {
-        let marks = (0..point.grid.branches.len())
-            .map(|it| (SECURE * point.grid.rating_after_trips(it)) as f32);
         let voltages = point
             .grid
             .buses
@@ -87,10 +85,18 @@ impl<'a> Study<'a> {
                 let size = voltage.norm();
                 (size, [bus.v_min.min(size), bus.v_max.max(size)])
             });
+        let voltages = Vec::from_iter(voltages);
+        let growths = voltages.iter().map(|&(size, [least, most])| {
+            let range = [
+                (least - 0.5 * ROUNDING_PU).max(0.0),
+                most + 0.5 * ROUNDING_PU,
+            ];
+            range.map(|pu| ((pu / size).powi(2) - 1.0) as f32)
+        });
         Self {
             point,
-            marks: marks.collect(),
-            voltages: voltages.collect(),
+            growths: growths.collect(),
+            voltages,
         }
     }
 
@@ -98,10 +104,13 @@ impl<'a> Study<'a> {
         let (studied, mut breaches) = (&self.point.topology.studied, Vec::new());
         let trials = Vec::from_iter(studied.iter().map(|it| self.point.trial(*it)));
         let is_wanted = || haste() < Haste::Cancelled;
-        Limited::new(self.point).solve(&trials, &is_wanted, |sweep, trials, ended| {
+        let (grid, mut limited) = (self.point.grid, Limited::new(self.point));
+        let overloaded = |place| (SECURE * grid.rating_after_trips(place)) as f32;
+        let marks = limited.marks((0..grid.branches.len()).map(overloaded).collect());
+        limited.solve(&trials, &is_wanted, |sweep, trials, ended| {
             let (lanes, places): (Vec<_>, Vec<_>) = ended.iter().copied().unzip();
             for ((lane, harm), (element, [value, limit], elements)) in
-                self.harms(sweep, trials, &lanes)
+                self.harms(sweep, &marks, trials, &lanes)
             {
                 breaches.push(ReactiveBreach {
                     period,
@@ -120,7 +129,8 @@ impl<'a> Study<'a> {
     /// By lane and harm: the worst element, its value and its limit, and how many there are.
     fn harms(
         &self,
-        sweep: &Sweep,
+        sweep: &mut Sweep,
+        marks: &Marks,
         trials: &[Trial],
         lanes: &[usize],
     ) -> BTreeMap<(usize, Harm), (u64, [f64; 2], u32)> {
@@ -133,7 +143,10 @@ impl<'a> Study<'a> {
             }
             worst.2 += u32::from(harm != Harm::NoPowerFlow);
         };
-        sweep.scan(trials, &self.marks, |lane, place, mva| {
+        for High {
+            lane, place, mva, ..
+        } in sweep.scan(trials, marks, Vec::new()).concat()
+        {
             if lanes.contains(&lane) {
                 let row = grid.branches[place].row as u64 + 1;
                 note(
@@ -143,13 +156,14 @@ impl<'a> Study<'a> {
                     [mva.into(), grid.rating_after_trips(place)],
                 );
             }
-        });
+        }
         let (solved, unsolved): (Vec<usize>, _) =
             lanes.iter().partition(|it| sweep.is_solved[**it]);
         for lane in unsolved {
             note(lane, Harm::NoPowerFlow, 0, [0.0; 2]);
         }
-        for (bus, &(size, [least, most])) in self.voltages.iter().enumerate() {
+        for bus in sweep.buses_outside(&self.growths) {
+            let (size, [least, most]) = self.voltages[bus];
             for &lane in &solved {
                 let (harm, figures) = match size * sweep.voltage_share(lane, bus) {
                     pu if pu < least - ROUNDING_PU => (Harm::LowVoltage, [pu, least]),

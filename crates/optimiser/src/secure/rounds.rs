@@ -159,26 +159,21 @@ fn scout(day: &Day, periods: &mut [Bold], round: usize, haste: Hurry) {
 /// Checks a schedule against every contingency, and charges it for what its guards had not foreseen.
 /// Returns each period's MVA of that.
 pub fn check_all(day: &Day, schedule: &mut Candidate, haste: Hurry) -> Vec<f64> {
-    let (model, periods) = (&day.model, day.outlooks.iter().zip(&mut schedule.periods));
-    let surprises = day.crew.map(periods, |(outlook, dispatch)| {
-        check_one(model, outlook, dispatch, haste)
-    });
-    schedule.cost += surprises.iter().sum::<f64>() * model.penalties.insecure_per_mva;
+    let periods = schedule.periods.iter_mut().enumerate();
+    let surprises = (day.crew).map(periods, |(period, it)| check_one(day, period, it, haste));
+    schedule.cost += surprises.iter().sum::<f64>() * day.model.penalties.insecure_per_mva;
     surprises
 }
 
 /// The same for one period, unless it has been checked.
-pub fn check_one(
-    model: &Model,
-    outlook: &Conditions,
-    dispatch: &mut Dispatch,
-    haste: Hurry,
-) -> f64 {
+pub fn check_one(day: &Day, period: usize, dispatch: &mut Dispatch, haste: Hurry) -> f64 {
+    let (model, outlook) = (&day.model, &day.outlooks[period]);
     let is_due = dispatch.is_balanced && dispatch.checked.is_none();
     let Some(watch) = outlook.watch.as_ref().filter(|_| is_due) else {
         return 0.0;
     };
-    let (news, checked) = watch.review(model, outlook, &dispatch.state, Review::All, haste);
+    let review = Review::All(day.misses.get(period));
+    let (news, checked) = watch.review(model, outlook, &dispatch.state, review, haste);
     dispatch.checked = Some(checked.into());
     // It may be older than the guards, which then foresee what it never paid for.
     let paid = dispatch.insecurity / model.penalties.insecure_per_mva;

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use super::check::{Checked, check};
+use super::check::{Checked, check, check_with_audit};
 use super::guard::{Guard, Key, Side, Subject};
 use super::lesson::learn;
 use super::reserve::{NEED_SHARE, Room};
+use crate::audit::Stated;
 use crate::conditions::Conditions;
 use crate::flood::is_flooded;
 use crate::margin::Margins;
@@ -80,11 +81,12 @@ impl Learnt {
 }
 
 /// What to check.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 pub enum Review<'a> {
     /// Besides the period's own.
     Suspects(&'a [usize]),
-    All,
+    /// With the misses that the dispatch will be audited for, if any.
+    All(Option<&'a Stated>),
 }
 
 /// What a check found that the guards had not foreseen.
@@ -255,13 +257,14 @@ impl Learnt {
         (review, is_flooded): (Review, bool),
         haste: Hurry,
     ) -> (News, Checked) {
-        if is_flooded && review != Review::All {
+        let is_whole = matches!(review, Review::All(_));
+        if is_flooded && !is_whole {
             return Default::default();
         }
         let (studied, mut sweep) = (&point.topology.studied, Sweep::new(point));
         let keys = Vec::from_iter(self.fitted.keys().copied());
         let mut all = self.suspects.clone();
-        if review == Review::All || studied.len() * point.grid.branches.len() <= SLIGHT_WORK {
+        if is_whole || studied.len() * point.grid.branches.len() <= SLIGHT_WORK {
             self.suspects.clear();
             all = studied.iter().copied().collect();
         }
@@ -270,13 +273,15 @@ impl Learnt {
             all.extend(others.iter().filter(|it| studied.binary_search(it).is_ok()));
             all = &all - &self.hopeless(point);
         }
-        let mut found = check(
-            point,
-            &mut sweep,
-            all.into_iter(),
-            (&keys, &self.margins),
-            haste,
-        );
+        let stated = match review {
+            Review::All(Some(stated)) if all.len() == studied.len() => stated.on_island(point),
+            _ => None,
+        };
+        let given = (&keys[..], &self.margins);
+        let mut found = match stated {
+            Some(stated) => check_with_audit(point, &mut sweep, stated, given, haste),
+            None => check(point, &mut sweep, all.into_iter(), given, haste),
+        };
         if is_flooded {
             found.responses.retain(|it| it.excess.is_some());
             return (News::default(), found);

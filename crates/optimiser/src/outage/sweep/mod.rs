@@ -4,14 +4,18 @@
 //! into an end then changes by `power · (|1 + w|² − 1) + across · (1 + w) · conj(w_far − w)`.
 
 mod reading;
+mod releases;
 mod rough;
+mod scan;
 mod spread;
 
+pub use scan::{High, Marks};
 pub use spread::Doubt;
 
 use grid::Complex;
 use grid::lanes::{C32, C32s, F32, F32s};
-use rough::Rough;
+use releases::Releases;
+use rough::{Rough, apply, eliminate};
 
 use super::correction::Correction;
 use super::progress::Progress;
@@ -72,7 +76,9 @@ fn swings<S: Simd>(first: C32<S>, second: C32<S>) -> [C32<S>; 2] {
 }
 
 struct Link {
+    /// The first is the later in the factor, and has this slot there.
     buses: [u32; 2],
+    slot: u32,
     across: [Single; 2],
     power: [Single; 2],
 }
@@ -84,25 +90,34 @@ struct Node {
     sharpness: f32,
     /// Which of the sweep's masks says in which trials it has an equation for Q.
     mask: u32,
-    /// Where the links end whose second bus it is.
-    links_end: u32,
+    /// Where the links begin and end whose second bus it is.
+    links: [u32; 2],
+}
+
+impl Node {
+    #[inline(always)]
+    fn links(&self) -> std::ops::Range<usize> {
+        self.links[0] as usize..self.links[1] as usize
+    }
 }
 
 pub struct Sweep<'a> {
     point: &'a Point<'a>,
-    factor: Rough<'a>,
+    factor: Rough,
     nodes: Vec<Node>,
     links: Vec<Link>,
     masks: Vec<F32s>,
     corrections: [Correction; TRIALS],
+    releases: Option<Releases>,
     /// The buses that the corrections touch, with all above them in the elimination tree.
     path: Vec<usize>,
     is_on_path: Vec<bool>,
     w: Vec<C32s>,
     response: F32s,
-    /// Room for a solve of the whole grid, and for one along the path.
+    /// Room for a solve of the whole grid, which each leaves at zero, and for one along the path.
     x: Vec<C32s>,
     near: Vec<C32s>,
+    slots: Vec<C32s>,
     progress: [Progress; TRIALS],
     pub is_solved: [bool; TRIALS],
     /// Whether it has no power flow, or is near that.
@@ -123,27 +138,30 @@ impl<'a> Sweep<'a> {
             let ends = point.topology.ends[bus].iter();
             let ratings = ends.filter_map(|it| grid.branches[it.0].rating);
             let tolerance = ratings.map(|it| TOLERANCE[0] * it).fold(most, f64::min);
-            let later = grid.branches[links_end..].iter();
+            let (first, later) = (links_end, grid.branches[links_end..].iter());
             links_end += later.take_while(|it| it.buses[1] == bus).count();
             Node {
                 drawn: single(powers.drawn[bus]),
                 weight: point.equations.weights[bus] as f32,
                 sharpness: tolerance.max(ROUNDING * powers.stiffness[bus]).powi(-2) as f32,
                 mask: u32::from(!point.equations.is_held[bus]),
-                links_end: links_end as u32,
+                links: [first, links_end].map(|it| it as u32),
             }
         };
         let links = grid.branches.iter().zip(&powers.ends);
         let links = links.map(|(branch, ends)| Link {
             buses: branch.buses.map(|bus| bus as u32),
+            slot: factor.columns.get(branch.buses[0]).map_or(0, |it| it.slot),
             across: ends.map(|it| single(it.across)),
             power: ends.map(|it| single(it.power)),
         });
         Self {
             point,
             nodes: (0..=factor.root).map(node).collect(),
-            factor,
             links: links.collect(),
+            slots: vec![C32s::ZERO; factor.slots],
+            factor,
+            releases: None,
             masks: vec![F32s::ZERO, F32s::splat(1.0)],
             corrections: Default::default(),
             path: Vec::new(),
@@ -232,7 +250,7 @@ impl<'a> Sweep<'a> {
         self.is_solved = [false; TRIALS];
         for step in 0..MOST_STEPS {
             self.add_own_mismatches(trials, step == 0);
-            let left = dispatch!(simd => self.step(simd, step == 0));
+            let left = self.step(step == 0);
             for (lane, progress) in self.progress.iter_mut().enumerate() {
                 let left = progress.follow(left[lane]);
                 let was_going = is_open[lane] || self.is_solved[lane];
@@ -257,12 +275,9 @@ impl<'a> Sweep<'a> {
 
     /// With all above it in the elimination tree.
     fn add_to_path(&mut self, mut bus: usize) {
-        let pattern = self.factor.pattern;
         while !std::mem::replace(&mut self.is_on_path[bus], true) {
             self.path.push(bus);
-            if bus != self.factor.root {
-                bus = pattern.rows()[pattern.column(bus).start] as usize;
-            }
+            bus = self.factor.parent(bus).unwrap_or(bus);
         }
     }
 
@@ -271,7 +286,7 @@ impl<'a> Sweep<'a> {
             self.is_on_path[bus] = false;
         }
         self.masks.truncate(2);
-        self.corrections[trials.len()..].fill_with(Correction::default);
+        (self.corrections[trials.len()..].iter_mut()).for_each(Correction::clear);
         for (lane, trial) in trials.iter().enumerate() {
             let mut correction = std::mem::take(&mut self.corrections[lane]);
             correction.begin(self.point, trial, self.factor.root);
@@ -289,39 +304,57 @@ impl<'a> Sweep<'a> {
             }
         }
         self.path.sort_unstable();
-        let columns = self.corrections.iter().map(|it| it.equations.len()).max();
+        let columns = self.corrections.iter().map(|it| it.own().len()).max();
         for column in 0..columns.unwrap_or(0) {
             self.clear_path();
             for (lane, correction) in self.corrections.iter().enumerate() {
-                if let Some(&(bus, axis)) = correction.equations.get(column) {
+                if let Some(&(bus, axis)) = correction.own().get(column) {
                     add(&mut self.near[bus], lane, axis);
                 }
             }
             dispatch!(simd => {
-                for &bus in &self.path {
-                    self.factor.forwards(bus, self.near[bus].load(simd), &mut self.near);
-                }
-                for &bus in self.path.iter().rev() {
-                    let found = self.factor.backwards(bus, self.near[bus].load(simd), &self.near);
-                    self.near[bus].store(found);
-                }
+                self.factor.forwards(simd, &self.path, &mut self.near);
+                self.factor.backwards(simd, &self.path, &mut self.near);
             });
             for (lane, correction) in self.corrections.iter_mut().enumerate() {
                 correction.set_column(column, |bus| read(&self.near[bus], lane));
             }
         }
-        self.corrections.iter_mut().for_each(Correction::invert);
+        if self.corrections.iter().any(|it| it.shared().len() > 0) {
+            self.set_shared_columns(columns.unwrap_or(0));
+        }
+        dispatch!(simd => for it in &mut self.corrections {
+            it.invert(simd);
+        });
+    }
+
+    /// Takes the most rows that a correction has of its own.
+    fn set_shared_columns(&mut self, rows: usize) {
+        for row in 0..rows {
+            self.clear_path();
+            for (lane, correction) in self.corrections.iter().enumerate() {
+                (correction.row(row)).for_each(|(bus, it)| add(&mut self.near[bus], lane, it));
+            }
+            dispatch!(simd => self.factor.solve_transposed(simd, &self.path, &mut self.near));
+            for (lane, correction) in self.corrections.iter_mut().enumerate() {
+                correction.set_row(row, |bus| read(&self.near[bus], lane));
+            }
+        }
+        let releases =
+            (self.releases).get_or_insert_with(|| Releases::new(self.point, self.factor.root));
+        for correction in &mut self.corrections {
+            releases.share_with(correction, &self.factor, &mut self.near);
+        }
     }
 
     fn clear_path(&mut self) {
-        for &bus in &self.path {
+        dispatch!(_ => for &bus in &self.path {
             self.near[bus] = C32s::ZERO;
-        }
+        });
     }
 
     /// Sets `x` to what each trial's mismatches have that the intact grid's don't.
     fn add_own_mismatches(&mut self, trials: &[Trial], is_first: bool) {
-        dispatch!(_ => self.x.fill(C32s::ZERO));
         if is_first {
             self.response = F32s::ZERO;
         }
@@ -344,104 +377,133 @@ impl<'a> Sweep<'a> {
     }
 
     /// Returns the mismatches that it set out from, in tolerances.
-    #[inline(always)]
-    fn step<S: Simd>(&mut self, simd: S, is_first: bool) -> [f32; TRIALS] {
-        let mut worst = F32::splat(simd, 0.0);
-        if is_first {
-            for &bus in &self.path {
-                let (node, mut sum) = (&self.nodes[bus], self.x[bus].load(simd));
-                sum.im *= self.masks[node.mask as usize].load(simd);
-                worst = worst.max(sum.norm_sqr() * node.sharpness);
-                self.x[bus].store(sum);
-                self.factor.forwards(bus, sum, &mut self.x);
-            }
-        } else {
-            worst = self.gather_mismatches(simd);
-        }
+    fn step(&mut self, is_first: bool) -> [f32; TRIALS] {
+        let squares = match is_first {
+            true => dispatch!(simd => self.take_first_mismatches(simd).to_array()),
+            false => dispatch!(simd => self.gather_mismatches(simd).to_array()),
+        };
         // All of a trial's numbers meet at the root, so any that isn't one shows there.
-        let spoilt = self.x[self.factor.root].re.load(simd) * 0.0;
-        self.correct(simd);
-        let fall = self.advance(simd, is_first) * VOLTAGE_TOLERANCE.recip();
-        (worst.sqrt().max(fall) + spoilt).to_array()
+        let spoilt = self.x[self.factor.root].re.0.map(|it| it * 0.0);
+        self.correct();
+        let falls = match is_first {
+            true => dispatch!(simd => self.advance(simd, true).to_array()),
+            false => dispatch!(simd => self.advance(simd, false).to_array()),
+        };
+        std::array::from_fn(|lane| {
+            squares[lane].sqrt().max(falls[lane] / VOLTAGE_TOLERANCE) + spoilt[lane]
+        })
+    }
+
+    /// Those are all on the path.
+    #[inline(always)]
+    fn take_first_mismatches<S: Simd>(&mut self, simd: S) -> F32<S> {
+        let mut worst = F32::splat(simd, 0.0);
+        for &bus in &self.path {
+            let (node, mut sum) = (&self.nodes[bus], self.x[bus].load(simd));
+            sum.im *= self.masks[node.mask as usize].load(simd);
+            worst = worst.max(sum.norm_sqr() * node.sharpness);
+            self.x[bus].store(sum);
+            let entries = self.factor.columns[bus].entries();
+            eliminate(&self.factor.lower[entries], sum, &mut self.x);
+        }
+        worst
     }
 
     /// Each bus's mismatch is whole once its own links are in, so the forward solve goes with it.
     #[inline(always)]
     fn gather_mismatches<S: Simd>(&mut self, simd: S) -> F32<S> {
-        let (mut worst, mut first) = (F32::splat(simd, 0.0), 0);
-        let (response, x, all) = (self.response.load(simd), &mut self.x[..], &self.w[..]);
-        for (bus, node) in self.nodes.iter().enumerate() {
-            let (w, mut sum) = (all[bus].load(simd), x[bus].load(simd));
-            let grown = growth(w);
-            sum.re = grown.mul_add(node.drawn.re, response.mul_add(-node.weight, sum.re));
-            sum.im = grown.mul_add(node.drawn.im, sum.im);
-            for link in &self.links[first..node.links_end as usize] {
+        let (mut worst, response) = (F32::splat(simd, 0.0), self.response.load(simd));
+        let (x, all) = (&mut self.x[..self.w.len()], &self.w[..]);
+        let (links, lower, masks) = (&self.links[..], &self.factor.lower[..], &self.masks[..]);
+        let buses = self.nodes.iter().zip(&self.factor.columns).zip(all);
+        for (bus, ((node, column), w)) in buses.enumerate() {
+            let (w, grown) = (w.load(simd), growth(w.load(simd)));
+            let own = grown.mul_add(node.drawn.re, response * -node.weight);
+            let mut sum = C32::new(own, grown * node.drawn.im);
+            for link in &links[node.links()] {
                 let far = link.buses[0] as usize;
                 let [there, here] = swings(all[far].load(simd), w);
                 let far = &mut x[far];
                 far.store(there.mul_add(link.across[0], far.load(simd)));
                 sum = here.mul_add(link.across[1], sum);
             }
-            first = node.links_end as usize;
-            sum.im *= self.masks[node.mask as usize].load(simd);
+            // What the buses below have added comes last, so that the rest need not wait for it.
+            sum += x[bus].load(simd);
+            sum.im *= masks[node.mask as usize].load(simd);
             worst = worst.max(sum.norm_sqr() * node.sharpness);
             x[bus].store(sum);
-            self.factor.forwards(bus, sum, x);
+            eliminate(&lower[column.entries()], sum, x);
         }
         worst
     }
 
-    #[inline(always)]
-    fn correct<S: Simd>(&mut self, simd: S) {
-        for &bus in self.path.iter().rev() {
-            let found = self
-                .factor
-                .backwards(bus, self.x[bus].load(simd), &self.near);
-            self.near[bus].store(found);
-        }
-        let mut entries = Vec::with_capacity(4 * TRIALS);
-        for (lane, correction) in self.corrections.iter_mut().enumerate() {
-            let found = correction.of(|bus| read(&self.near[bus], lane));
-            entries.extend(found.map(|(bus, value)| (bus, lane, value)));
-        }
+    /// Turns the forward half of a solve on the intact grid into that of each trial's own.
+    fn correct(&mut self) {
+        dispatch!(simd => {
+            for &bus in &self.path {
+                self.near[bus] = self.x[bus];
+            }
+            self.factor.backwards(simd, &self.path, &mut self.near);
+            for (lane, correction) in self.corrections.iter_mut().enumerate() {
+                correction.solve(simd, |bus| read(&self.near[bus], lane));
+            }
+        });
         self.clear_path();
-        for (bus, lane, value) in entries {
-            add(&mut self.near[bus], lane, -value);
+        for (lane, correction) in self.corrections.iter().enumerate() {
+            (correction.solved()).for_each(|(bus, value)| add(&mut self.near[bus], lane, -value));
         }
-        for &bus in &self.path {
-            let change = self.near[bus].load(simd);
-            self.factor.forwards(bus, change, &mut self.near);
-            self.x[bus].accumulate(change);
-        }
+        dispatch!(simd => {
+            self.factor.forwards(simd, &self.path, &mut self.near);
+            for &bus in &self.path {
+                self.x[bus].accumulate(self.near[bus].load(simd));
+            }
+        });
     }
 
     /// Returns the largest change in a voltage.
     #[inline(always)]
     fn advance<S: Simd>(&mut self, simd: S, is_first: bool) -> F32<S> {
-        let mut largest = F32::splat(simd, 0.0);
-        let (root, x) = (self.factor.root, &mut self.x[..]);
-        for (bus, w) in self.w[..=root].iter_mut().enumerate().rev() {
-            let mut found = self.factor.backwards(bus, x[bus].load(simd), x);
-            x[bus].store(found);
-            if bus == root {
-                self.response.accumulate(-found.re);
-                found.re = F32::splat(simd, 0.0);
+        let (mut largest, mut response) = (F32::splat(simd, 0.0), F32::splat(simd, 0.0));
+        let (root, upper, slots) = (
+            self.factor.root,
+            &self.factor.upper[..],
+            &mut self.slots[..],
+        );
+        let values = self.x.iter_mut().zip(&mut self.w).zip(&self.is_on_path);
+        let buses = self.factor.columns.iter().zip(values);
+        for (bus, (column, ((x, w), &is_on_path))) in buses.enumerate().rev() {
+            let mut found = column.of_response(response);
+            if !is_first || is_on_path {
+                found = apply(&column.pivot, x.load(simd), found);
+                x.store(C32::zero(simd));
             }
+            // The nearest row's value is the last to be known.
+            for (slot, entry) in upper[column.entries()].iter().rev() {
+                found = apply(entry, slots[*slot as usize].load(simd), found);
+            }
+            if bus == root {
+                response = std::mem::replace(&mut found.re, response);
+            }
+            slots[column.slot as usize].store(found);
             // `1 + w` is multiplied by `(1 − fall) · exp(−i · turn)`, which is `1 + change`.
             // Cayley's form turns by a little less, but unlike a series it keeps a held voltage's size.
             let (turn, fall) = (found.re, found.im);
-            let sine = turn / (turn * turn).mul_add(-0.25, -1.0);
-            let cosine = sine * turn * 0.5;
+            let sine = fall.mul_sub(turn, turn) / (turn * turn).mul_add(0.25, 1.0);
+            let change = C32::new((turn * 0.5).mul_sub(sine, fall), sine);
             largest = largest.max(fall.abs());
-            let size = -fall + 1.0;
-            let change = C32::new(size.mul_sub(cosine, fall), size * sine);
             if is_first {
                 w.store(change);
             } else {
                 let old = w.load(simd);
-                w.store(old + change + old * change);
+                let sum = old + change;
+                w.store(C32::new(
+                    old.re
+                        .mul_add(change.re, (-old.im).mul_add(change.im, sum.re)),
+                    old.re.mul_add(change.im, old.im.mul_add(change.re, sum.im)),
+                ));
             }
         }
+        self.response.accumulate(-response);
         largest
     }
 }

@@ -1,7 +1,7 @@
 //! What the solved trials' voltages mean.
 
 use grid::Complex;
-use grid::lanes::{C32, F32, F32s};
+use grid::lanes::F32s;
 
 use super::{Sweep, growth, read, swings};
 use crate::lanes::*;
@@ -57,44 +57,15 @@ impl Sweep<'_> {
         self.response.0[lane].into()
     }
 
-    /// Calls `found` with the lane, the branch and the MVA of each loading above its branch's mark.
-    pub fn scan(&self, trials: &[Trial], marks: &[f32], found: impl FnMut(usize, usize, f32)) {
-        self.scan_with(trials, marks, &[], found);
-    }
-
-    /// The same for each that its [spread](Self::spread) may take above the mark, if there are any.
-    pub fn scan_with(
-        &self,
-        trials: &[Trial],
-        marks: &[f32],
-        spreads: &[F32s],
-        mut found: impl FnMut(usize, usize, f32),
-    ) {
-        let mut high = Vec::new();
-        dispatch!(simd => {
-            for (place, (link, mark)) in self.links.iter().zip(marks).enumerate() {
-                let first = self.w[link.buses[0] as usize].load(simd);
-                let second = self.w[link.buses[1] as usize].load(simd);
-                let (swings, mut most) = (swings(first, second), F32::splat(simd, 0.0));
-                for (end, w) in [first, second].into_iter().enumerate() {
-                    let (square, power) = (growth(w) + 1.0, link.power[end]);
-                    let own = C32::new(square * power.re, square * power.im);
-                    most = most.max(swings[end].mul_add(link.across[end], own).norm_sqr());
-                }
-                let left = -spreads.get(place).unwrap_or(&F32s::ZERO).load(simd) + *mark;
-                if most.simd_gt(left * left.abs()).any_true() {
-                    high.push((place, most.sqrt().to_array(), left.to_array()));
-                }
+    /// The buses that have some lane's voltage outside their range, which is of the square of its share, less 1.
+    pub fn buses_outside(&self, ranges: &[[f32; 2]]) -> Vec<usize> {
+        let mut buses = Vec::new();
+        dispatch!(simd => for (bus, (w, &[least, most])) in self.w.iter().zip(ranges).enumerate() {
+            let grown = growth(w.load(simd));
+            if (grown.simd_lt(least) | grown.simd_gt(most)).any_true() {
+                buses.push(bus);
             }
         });
-        for (place, loadings, marks) in high {
-            let bus = self.links[place].buses[0] as usize;
-            for (lane, Trial { outage, .. }) in trials.iter().enumerate() {
-                let is_high = self.is_solved[lane] && loadings[lane] > marks[lane];
-                if is_high && !outage.branches.contains(&place) && !outage.loses(bus) {
-                    found(lane, place, loadings[lane]);
-                }
-            }
-        }
+        buses
     }
 }

@@ -3,14 +3,12 @@
 use grid::Complex;
 use grid::lanes::{C32, C32s, F32, F32s};
 
+use super::rough::apply;
 use super::{Link, Sweep, TRIALS, add};
 use crate::lanes::*;
-use crate::outage::Trial;
-
-/// A large group's smaller doubts count in full on every branch, since each takes two solves.
-const MOST_DOUBTS: usize = 12;
 
 /// A power within an ellipse, which has these half axes in MW and Mvar.
+#[derive(Clone)]
 pub struct Doubt {
     /// The buses at which it is drawn, each with its multiple.
     pub drawn: Vec<(usize, f64)>,
@@ -18,121 +16,162 @@ pub struct Doubt {
 }
 
 impl Doubt {
-    fn most(&self) -> f64 {
+    pub(super) fn most(&self) -> f64 {
         self.size.re.max(self.size.im)
     }
 }
 
+/// The fall in a bus's angle, and in its voltage as a share of it, for each lane's most P and for its most Q.
+pub type Falls = [C32s; 2];
+
+/// One doubt for each lane that has any.
+pub type Rank<'a> = [Option<&'a Doubt>; TRIALS];
+
 impl Link {
-    /// What enters its first end besides, once each bus's angle and voltage have fallen by so much.
+    /// What enters its first end besides, for P and for Q. Takes both of its buses' falls.
     #[inline(always)]
-    fn rise<S: Simd>(&self, simd: S, falls: &[C32s]) -> C32<S> {
-        let near = falls[self.buses[0] as usize].load(simd);
-        let apart = falls[self.buses[1] as usize].load(simd) - near;
-        let power = self.power[0] * -2.0;
-        let own = C32::new(near.im * power.re, near.im * power.im);
-        C32::new(-apart.im, apart.re).mul_add(self.across[0], own)
+    pub(super) fn rises<S: Simd>(&self, simd: S, first: &Falls, second: &Falls) -> [C32<S>; 2] {
+        let (power, mut rises) = (self.power[0] * -2.0, [C32::zero(simd); 2]);
+        for (axis, rise) in rises.iter_mut().enumerate() {
+            let near = first[axis].load(simd);
+            let apart = second[axis].load(simd) - near;
+            let own = C32::new(near.im * power.re, near.im * power.im);
+            *rise = C32::new(-apart.im, apart.re).mul_add(self.across[0], own);
+        }
+        rises
     }
 }
 
-impl Sweep<'_> {
-    /// By branch, the most MVA that each trial's doubts may add. Call it with the trials that were last solved.
-    pub fn spread(&mut self, trials: &[Trial], mut doubts: Vec<Vec<Doubt>>) -> Vec<F32s> {
-        let mut in_full = F32s::ZERO;
-        for (lane, doubts) in doubts.iter_mut().enumerate() {
-            doubts.retain(|it| it.most() > 0.0);
-            doubts.sort_by(|a, b| b.most().total_cmp(&a.most()));
-            // The intact grid's factor says nothing of a trial that only Newton's method solves.
-            let is_far = self.is_hard[lane] || !self.suits_chords(&trials[lane]);
-            let rest = doubts.split_off(if is_far {
-                0
-            } else {
-                doubts.len().min(MOST_DOUBTS)
-            });
-            in_full.0[lane] = rest.iter().map(Doubt::most).sum::<f64>() as f32;
-        }
-        let mut sums = vec![in_full; self.links.len()];
-        for rank in 0..doubts.iter().map(Vec::len).max().unwrap_or(0) {
-            let lanes = Vec::from_iter(doubts.iter().map(|it| it.get(rank)));
-            self.add_spread(trials, &lanes, &mut sums);
-        }
-        sums
-    }
+/// The most MVA that those rises come to. With no generator that responds there are no shares, so any branch may take the `whole`.
+#[inline(always)]
+pub(super) fn most_of<S: Simd>([p, q]: [C32<S>; 2], whole: F32<S>) -> F32<S> {
+    let turned = C32::new(-q.im, q.re);
+    let most = ((p - turned).norm() + (p + turned).norm()) * 0.5;
+    most.simd_lt(f32::INFINITY).select(most, whole)
+}
 
-    /// The same on the intact grid, with these doubts dealt out to the lanes in turn.
+pub(super) fn of_lanes(value: impl Fn(usize) -> f64) -> F32s {
+    F32s(std::array::from_fn(|lane| value(lane) as f32))
+}
+
+impl Sweep<'_> {
+    /// By branch of the intact grid, the most MVA that these doubts may add. They are dealt out to the lanes in turn.
     pub fn spread_intact(&mut self, doubts: &[Doubt]) -> Vec<F32s> {
         let mut sums = vec![F32s::ZERO; self.links.len()];
         for doubts in doubts.chunks(TRIALS) {
             self.begin(&[]);
-            self.add_spread(&[], &Vec::from_iter(doubts.iter().map(Some)), &mut sums);
+            let seeds = self.seeds(&[], &[std::array::from_fn(|lane| doubts.get(lane))]);
+            let whole = of_lanes(|lane| doubts.get(lane).map_or(0.0, Doubt::most));
+            dispatch!(simd => self.descend(simd, &seeds, 1, #[inline(always)] |bus, own, slots| {
+                let places = self.nodes[bus].links();
+                for (link, sum) in self.links[places.clone()].iter().zip(&mut sums[places]) {
+                    let rises = link.rises(simd, &slots[link.slot as usize], &slots[own]);
+                    sum.accumulate(most_of(rises, whole.load(simd)));
+                }
+            }));
         }
         sums
     }
 
-    /// By bus of the intact grid, the share of its voltage that it loses for a MW, and for a Mvar, at each of up to sixteen buses.
-    pub fn voltage_shares(&mut self, buses: impl Iterator<Item = usize>) -> [Vec<F32s>; 2] {
+    /// Gives for each bus of the intact grid the share of its voltage that it loses for a MW, and for a Mvar, at each of up to sixteen buses.
+    #[inline(always)]
+    pub fn voltage_shares<S: Simd>(
+        &mut self,
+        simd: S,
+        buses: impl Iterator<Item = usize>,
+        mut each: impl FnMut(usize, F32<S>, F32<S>),
+    ) {
         let doubts = Vec::from_iter(buses.map(|bus| Doubt {
             drawn: vec![(bus, 1.0)],
             size: Complex::new(1.0, 1.0),
         }));
         self.begin(&[]);
-        let falls = self.falls(&[], &Vec::from_iter(doubts.iter().map(Some)));
-        falls.map(|it| it.iter().map(|it| it.im).collect())
+        let seeds = self.seeds(&[], &[std::array::from_fn(|lane| doubts.get(lane))]);
+        self.descend(
+            simd,
+            &seeds,
+            1,
+            #[inline(always)]
+            |bus, own, slots| {
+                each(
+                    bus,
+                    slots[own][0].im.load(simd),
+                    slots[own][1].im.load(simd),
+                )
+            },
+        );
     }
 
-    fn add_spread(&mut self, trials: &[Trial], lanes: &[Option<&Doubt>], sums: &mut [F32s]) {
-        let [of_p, of_q] = self.falls(trials, lanes);
-        // With no generator that responds there are no shares, so any branch may take the whole.
-        let (mut whole, mut is_void) = (F32s::ZERO, F32s::ZERO);
-        for (lane, doubt) in lanes.iter().enumerate() {
-            whole.0[lane] = doubt.map_or(0.0, |it| it.most() as f32);
-            is_void.0[lane] = f32::from(doubt.is_none());
-        }
-        is_void.0[lanes.len()..].fill(1.0);
-        dispatch!(simd => {
-            let (whole, is_void) = (whole.load(simd), is_void.load(simd).simd_gt(0.0));
-            for (link, sum) in self.links.iter().zip(&mut *sums) {
-                let (p, q) = (link.rise(simd, &of_p), link.rise(simd, &of_q));
-                let turned = C32::new(-q.im, q.re);
-                let most = ((p - turned).norm() + (p + turned).norm()) * 0.5;
-                let most = most.simd_lt(f32::INFINITY).select(most, whole);
-                sum.accumulate(is_void.select(F32::splat(simd, 0.0), most));
-            }
-        });
-    }
-
-    /// The fall in each bus's angle, and in its voltage as a share of it, for each lane's most P and for its most Q.
-    fn falls(&mut self, trials: &[Trial], lanes: &[Option<&Doubt>]) -> [Vec<C32s>; 2] {
-        for &(bus, _) in lanes.iter().flatten().flat_map(|it| &it.drawn) {
+    /// The forward half of finding some ranks' falls: by bus of the path, and then by rank. Takes each lane's released buses.
+    pub(super) fn seeds(&mut self, released: &[&[usize]], ranks: &[Rank]) -> Vec<Falls> {
+        for &(bus, _) in ranks.iter().flatten().flatten().flat_map(|it| &it.drawn) {
             self.add_to_path(bus);
         }
         self.path.sort_unstable();
-        [Complex::ONE, Complex::I].map(|axis| {
-            self.x.fill(C32s::ZERO);
-            for (lane, doubt) in lanes.iter().enumerate() {
-                let Some(doubt) = doubt else { continue };
-                let released = trials.get(lane).map_or(&[][..], |it| &it.released);
-                for &(bus, multiple) in &doubt.drawn {
-                    let is_held = self.point.equations.is_held[bus] && !released.contains(&bus);
-                    if axis == Complex::ONE || !is_held {
-                        let power = axis * along(doubt.size, axis) * multiple;
-                        add(&mut self.x[bus], lane, power);
+        let mut seeds = vec![Falls::default(); self.path.len() * ranks.len()];
+        for (rank, lanes) in ranks.iter().enumerate() {
+            for (part, axis) in [Complex::ONE, Complex::I].into_iter().enumerate() {
+                for (lane, doubt) in lanes.iter().enumerate() {
+                    let Some(doubt) = doubt else { continue };
+                    let released = released.get(lane).copied().unwrap_or_default();
+                    for &(bus, multiple) in &doubt.drawn {
+                        let is_held = self.point.equations.is_held[bus] && !released.contains(&bus);
+                        if axis == Complex::ONE || !is_held {
+                            let power = axis * along(doubt.size, axis) * multiple;
+                            add(&mut self.x[bus], lane, power);
+                        }
                     }
                 }
+                dispatch!(simd => self.factor.forwards(simd, &self.path, &mut self.x));
+                if !released.is_empty() {
+                    self.correct();
+                }
+                for (seeds, &bus) in seeds.chunks_exact_mut(ranks.len()).zip(&self.path) {
+                    seeds[rank][part] = std::mem::take(&mut self.x[bus]);
+                }
             }
-            let root = self.factor.root;
-            dispatch!(simd => {
-                for &bus in &self.path {
-                    self.factor.forwards(bus, self.x[bus].load(simd), &mut self.x);
+        }
+        seeds
+    }
+
+    /// The backward half. It visits each bus from the root down, with its slot, and with all slots' falls by rank.
+    /// Those hold the buses that its links lead to.
+    #[inline(always)]
+    pub(super) fn descend<S: Simd>(
+        &self,
+        simd: S,
+        seeds: &[Falls],
+        ranks: usize,
+        mut visit: impl FnMut(usize, usize, &[Falls]),
+    ) {
+        let (root, upper) = (self.factor.root, &self.factor.upper[..]);
+        let mut slots = vec![Falls::default(); self.factor.slots * ranks];
+        let mut responses = vec![[F32s::ZERO; 2]; ranks];
+        let (slots, mut seeds) = (&mut slots[..], seeds);
+        let columns = self.factor.columns.iter().zip(&self.is_on_path);
+        for (bus, (column, &is_on_path)) in columns.enumerate().rev() {
+            let (own, above) = (column.slot as usize, &upper[column.entries()]);
+            for (rank, response) in responses.iter_mut().enumerate().take(ranks).rev() {
+                let mut p = column.of_response(response[0].load(simd));
+                let mut q = column.of_response(response[1].load(simd));
+                if is_on_path && let Some(seed) = seeds.split_off_last() {
+                    p = apply(&column.pivot, seed[0].load(simd), p);
+                    q = apply(&column.pivot, seed[1].load(simd), q);
                 }
-                self.correct(simd);
-                for bus in (0..=root).rev() {
-                    let found = self.factor.backwards(bus, self.x[bus].load(simd), &self.x);
-                    self.x[bus].store(found);
+                for (slot, entry) in above.iter().rev() {
+                    let known = &slots[*slot as usize * ranks + rank];
+                    p = apply(entry, known[0].load(simd), p);
+                    q = apply(entry, known[1].load(simd), q);
                 }
-            });
-            self.x[root].re = F32s::ZERO;
-            self.x.clone()
-        })
+                if bus == root {
+                    *response = [p.re.into(), q.re.into()];
+                    (p.re, q.re) = (F32::splat(simd, 0.0), F32::splat(simd, 0.0));
+                }
+                let found = &mut slots[own * ranks + rank];
+                found[0].store(p);
+                found[1].store(q);
+            }
+            visit(bus, own, slots);
+        }
     }
 }
