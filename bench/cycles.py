@@ -442,7 +442,7 @@ def arguments() -> argparse.Namespace:
     add("--storms", type=int, default=3)
     add("--calm", type=int, default=1, help="calm cycles after the storms")
     add("--end-charges", action="store_true", help="add those, and many charger profiles")
-    add("--restart", action="store_true", help="add a last cycle in which every area restarts")
+    add("--restart", action="store_true", help="then restart every area, from 0.6.0 on")
     add("--gates-wait", action="store_true", help="tell areas so, which spares coarse summaries")
     add("--every", type=int, default=0, help="seconds between cycles, to count idle-time work too")
     add("--area-threads", type=int, help="if none, the drill's default")
