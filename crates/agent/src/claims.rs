@@ -9,7 +9,7 @@ use std::time::Duration;
 use disk::{Disk, Format, offload};
 use ledger::{Claim, MAX_SUCCEEDED, Rule, Start};
 use protocol::{Client, Error, Session};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::{Site, persist};
 
@@ -38,7 +38,7 @@ pub async fn claim(
         let start = client.next_start(&view);
         let own = remember(disk, &start).await;
         loop {
-            let next = Instant::now() + ASK_EVERY;
+            let next = idling::rest(ASK_EVERY).deadline();
             let cause = match site.confer(start.previous, own.clone()).await {
                 Ok(succeeds) => {
                     let is_lent = succeeds.iter().any(|it| !own.contains(it));

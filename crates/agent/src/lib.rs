@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use disk::Disk;
+use idling::Branch;
 use ledger::{AreaView, Rule};
 use proofs::store::Store;
 use protocol::{Client, Error, Session};
@@ -111,15 +112,15 @@ async fn run_session<S: Site>(
     };
     tokio::select! {
         biased;
-        stop = agent.watch_registry() => stop,
-        never = agent.session.keep_claim() => match never {},
-        never = agent.await_schedules() => match never {},
-        Err(stop) = agent.note_inputs() => Err(stop),
-        Err(stop) = agent.report_results() => Err(stop),
-        Err(stop) = agent.publish_summaries() => Err(stop),
-        Err(stop) = agent.declare_fallbacks() => Err(stop),
-        Err(stop) = agent.send_backlog() => Err(stop),
-        Err(stop) = agent.pass_on_alarms() => Err(stop),
+        stop = agent.watch_registry().if_woken() => stop,
+        never = agent.session.keep_claim().if_woken() => match never {},
+        never = agent.await_schedules().if_woken() => match never {},
+        Err(stop) = agent.note_inputs().if_woken() => Err(stop),
+        Err(stop) = agent.report_results().if_woken() => Err(stop),
+        Err(stop) = agent.publish_summaries().if_woken() => Err(stop),
+        Err(stop) = agent.declare_fallbacks().if_woken() => Err(stop),
+        Err(stop) = agent.send_backlog().if_woken() => Err(stop),
+        Err(stop) = agent.pass_on_alarms().if_woken() => Err(stop),
     }
 }
 

@@ -21,6 +21,7 @@ use disk::RealDisk;
 use documents::Kept;
 use futures::FutureExt;
 use grid::Day;
+use idling::Branch;
 use ledger::AreaView;
 use pool::Membership;
 use proofs::uploader::ArchiveUploader;
@@ -70,6 +71,7 @@ fn start(config: &Config, member: Option<&Membership>) -> anyhow::Result<()> {
         config.folder.display()
     );
     os::prepare_heap(config.threads());
+    idling::keep_in_step();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
@@ -181,9 +183,9 @@ async fn serve_as(
     let answer_other = async {
         match &door {
             Some((link, listener, _)) => tokio::select! {
-                never = link.serve(listener, |it| server.answer(it)) => never,
-                never = link.keep_renewed(station.is_pooled(), || station.partner()) => never,
-                never = station.leave_renewal_to_active(client) => never,
+                never = link.serve(listener, |it| server.answer(it)).if_woken() => never,
+                never = link.keep_renewed(station.is_pooled(), || station.partner()).if_woken() => never,
+                never = station.leave_renewal_to_active(client).if_woken() => never,
             },
             None => std::future::pending().await,
         }
@@ -213,15 +215,15 @@ async fn serve_as(
             tokio::spawn(pool::http::serve(listener, routes));
         }
         tokio::select! {
-            stop = run_agent => Err(stop.into()),
-            never = station.run(jobs, client) => match never {},
-            never = station.probe_outputs() => match never {},
-            never = station.release_idle_heap() => match never {},
-            never = answer_other => match never {},
-            never = server.serve_locally() => match never {},
-            never = report => match never {},
-            never = keep_trimming(config) => match never {},
-            stop = upload_archive => stop,
+            stop = run_agent.if_woken() => Err(stop.into()),
+            never = station.run(jobs, client).if_woken() => match never {},
+            never = station.probe_outputs().if_woken() => match never {},
+            never = station.release_idle_heap().if_woken() => match never {},
+            never = answer_other.if_woken() => match never {},
+            never = server.serve_locally().if_woken() => match never {},
+            never = report.if_woken() => match never {},
+            never = keep_trimming(config).if_woken() => match never {},
+            stop = upload_archive.if_woken() => stop,
         }
     };
     let stopped = AssertUnwindSafe(work).catch_unwind().await;

@@ -12,6 +12,7 @@ use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{get, post};
 use disk::Lanes;
+use idling::{Branch, rest};
 use pool::http::{Failure, decode, encode};
 use pool::routes;
 use protocol::Client;
@@ -104,7 +105,7 @@ async fn outputs(State(own): Shared) -> Body {
             tokio::select! {
                 _ = writes.changed() => {}
                 _ = statuses.changed(), if !has_vouched => {}
-                () = sleep(routes::BEAT) => {}
+                () = rest(routes::BEAT) => {}
             }
         }
     })
@@ -147,8 +148,8 @@ async fn model(State(own): Shared) -> Result<Bytes, Failure> {
 /// Tells its machine how it stands, and listens for that to be there.
 pub async fn keep_in_touch(station: &StationRunner) -> Infallible {
     tokio::select! {
-        never = report(station) => never,
-        never = watch_machine(station) => never,
+        never = report(station).if_woken() => never,
+        never = watch_machine(station).if_woken() => never,
     }
 }
 
@@ -187,7 +188,7 @@ async fn report(station: &StationRunner) -> Infallible {
         tokio::select! {
             _ = statuses.changed() => sleep(SETTLING).await,
             Ok(()) = moves.changed() => {}
-            () = sleep(2 * TICK) => {}
+            () = rest(2 * TICK) => {}
         }
     }
 }

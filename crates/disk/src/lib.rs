@@ -4,6 +4,7 @@
 //! any two calls. [`Format`] keeps one value in a file that is replaced whole, and [`Log`] keeps a
 //! growing series of records.
 
+mod bell;
 mod claim;
 mod format;
 mod lanes;
@@ -18,6 +19,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::sync::watch;
 
 pub use claim::{Claim, is_same_folder, mark, owner_of};
 pub use format::Format;
@@ -112,6 +114,12 @@ pub trait Disk: Send + Sync + 'static {
     /// The same for work that writes nothing, and so goes on while a simulated disk hangs.
     fn spawn_apart(&self, work: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         self.spawn(work)
+    }
+
+    /// What changes once its top folder may have gained or lost a name since this call. `None` if it can't tell, as on
+    /// a network share. It doesn't change if another folder takes that one's place.
+    fn watch_names(&self) -> Option<watch::Receiver<()>> {
+        None
     }
 
     /// Pauses for one `poll`. It may go on for so many more, while its top folder still lists these `names`.

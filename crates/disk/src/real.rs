@@ -14,7 +14,9 @@ use futures::channel::oneshot;
 use futures::future::BoxFuture;
 use rustix::fs::{Advice, FallocateFlags, fadvise};
 use rustix::io::Errno;
+use tokio::sync::watch;
 
+use crate::bell::Bell;
 use crate::{Disk, check_reach};
 
 /// The least that a disk fails to read.
@@ -39,6 +41,7 @@ const COARSEST_TIME: Duration = Duration::from_secs(3);
 #[derive(Debug)]
 pub struct RealDisk {
     root: PathBuf,
+    bell: Bell,
 }
 
 impl RealDisk {
@@ -46,7 +49,12 @@ impl RealDisk {
     pub fn open(root: impl AsRef<Path>) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         create_folder(&root).map_err(|error| naming(&root, error))?;
-        Ok(Self { root })
+        Ok(Self::of(root))
+    }
+
+    fn of(root: PathBuf) -> Self {
+        let bell = Bell::default();
+        Self { root, bell }
     }
 
     /// Fails if another process has locked the folder. The lock lasts as long as the result.
@@ -179,6 +187,10 @@ impl Disk for RealDisk {
         tokio::task::spawn_blocking(work).map(drop).boxed()
     }
 
+    fn watch_names(&self) -> Option<watch::Receiver<()>> {
+        self.bell.watch(&self.root)
+    }
+
     /// One thread does all the looking. To hand each look to it and back takes three times the wake-ups.
     fn await_other_names(
         &self,
@@ -189,7 +201,7 @@ impl Disk for RealDisk {
         let root = self.root.clone();
         let ((wanted, ended), (looks, looking)) = (channel::<()>(), oneshot::channel::<()>());
         let look = move || {
-            let own = Self { root };
+            let own = Self::of(root);
             let mut listed = None;
             while ended.recv_timeout(poll) == Err(RecvTimeoutError::Timeout) {
                 let stamp = settled_stamp(&own.root);

@@ -51,7 +51,7 @@ pub fn keep_token(state: &Path, token: &str) {
     let (state, token) = (state.to_owned(), token.to_owned());
     tokio::spawn(async move {
         loop {
-            tokio::time::sleep(TOKEN_CHECK).await;
+            idling::rest(TOKEN_CHECK).await;
             let (state, token) = (state.clone(), token.clone());
             let restore = move || match state.join(TOKEN_FILE).try_exists()? {
                 true => Ok(()),

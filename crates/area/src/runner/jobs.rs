@@ -8,6 +8,7 @@ use std::time::Duration;
 use agent::{HUNG_AFTER, Setting, Site};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use idling::{Branch, rest};
 use protocol::Client;
 use station::Urgency;
 use station::clock::{Answers, Moment};
@@ -34,18 +35,18 @@ impl StationRunner {
     pub async fn run(self: &Arc<Self>, jobs: Jobs, client: &Client) -> Infallible {
         tokio::select! {
             biased;
-            never = self.keep_stepping() => never,
-            never = self.keep_taking_in() => never,
-            never = self.do_jobs(jobs, client) => never,
-            never = self.keep_time(client) => never,
-            never = self.keep_confirming(client) => never,
-            never = self.keep_readings_saved() => never,
-            never = self.keep_shipping() => never,
-            never = self.keep_names_right(client) => never,
-            never = self.keep_proofs_settled(client) => never,
-            never = self.watch_proofs() => never,
-            never = self.watch_certificate() => never,
-            never = self.write_status() => never,
+            never = self.keep_stepping().if_woken() => never,
+            never = self.keep_taking_in().if_woken() => never,
+            never = self.do_jobs(jobs, client).if_woken() => never,
+            never = self.keep_time(client).if_woken() => never,
+            never = self.keep_confirming(client).if_woken() => never,
+            never = self.keep_readings_saved().if_woken() => never,
+            never = self.keep_shipping().if_woken() => never,
+            never = self.keep_names_right(client).if_woken() => never,
+            never = self.keep_proofs_settled(client).if_woken() => never,
+            never = self.watch_proofs().if_woken() => never,
+            never = self.watch_certificate().if_woken() => never,
+            never = self.write_status().if_woken() => never,
         }
     }
 
@@ -112,7 +113,7 @@ impl StationRunner {
             let setting = self.own(&Setting::of(&view));
             self.post.send(Event::Opened(setting.into()));
             self.hear_inputs(&view.inputs);
-            sleep(2 * TICK).await;
+            rest(2 * TICK).await;
             match client.watch(&self.area, view.revision).await {
                 Ok(next) => view = next,
                 Err(_) => return,
@@ -242,7 +243,14 @@ impl StationRunner {
         if written.day == Some(Ok(())) {
             self.instructed.send_replace(None);
         }
-        self.written.send_replace(());
+        // Most writings only look whether a file has gone.
+        let parts = [
+            &written.running,
+            &written.now,
+            &written.day,
+            &written.writer,
+        ];
+        (self.written).send_if_modified(|()| parts.iter().any(|it| it.is_some()));
         self.post.send(Event::Written(written, now.steady));
         // No reader and no later writing waits for it.
         drop(is_stopped);

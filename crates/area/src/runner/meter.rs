@@ -34,7 +34,7 @@ impl StationRunner {
             loop {
                 let clock = self.horizon.borrow().clock;
                 self.meter_log.tell_time(clock.time(self.now()));
-                sleep(TICK).await;
+                idling::rest(TICK).await;
             }
         };
         tokio::select! {

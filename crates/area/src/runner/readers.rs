@@ -56,7 +56,8 @@ impl StationRunner {
                 ..Outputs::default()
             })
         };
-        let is_withdrawn = self.has_lost_running().await && self.instructed.borrow().is_some();
+        let is_unwritten = self.instructed.borrow().is_some();
+        let is_withdrawn = is_unwritten && self.has_lost_running().await;
         if let Some(hold) = hold().filter(|_| is_withdrawn) {
             return hold;
         }

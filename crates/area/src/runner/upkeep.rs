@@ -69,7 +69,7 @@ impl StationRunner {
                 WHAT,
                 cause.map(|it| format!("the outputs can't be written: {it}")),
             );
-            sleep(TICK).await;
+            idling::rest(TICK).await;
             if is_clear {
                 _ = status.wait_for(|it| it.waiting.is_some()).await;
             }

@@ -8,6 +8,7 @@ use std::io;
 use std::time::{Duration, SystemTime};
 
 use disk::{Disk, offload};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::acks::{self, Acks};
@@ -36,8 +37,8 @@ pub(super) struct Folder {
     mended: Option<Instant>,
     /// When the last look that took every document began.
     looked: Option<SystemTime>,
-    /// Its entries, if the last look found nothing that another could take further.
-    pub quiet: Option<Vec<String>>,
+    /// If the last look found nothing that another could take further.
+    pub quiet: Option<Quiet>,
     /// Entries that an errand has yet to answer.
     pub answering: BTreeSet<String>,
     /// Since when each marker has had no document, and its date, which shows if it is made again.
@@ -48,6 +49,12 @@ pub(super) struct Folder {
     pub unreadable: BTreeMap<String, String>,
     pub acks: Acks,
     pub strays: Strays,
+}
+
+pub(super) struct Quiet {
+    pub entries: Vec<String>,
+    /// As [`Disk::watch_names`], from before they were listed.
+    pub ring: Option<watch::Receiver<()>>,
 }
 
 /// What was found under the name of a marker.
@@ -92,9 +99,9 @@ impl Inlet {
         let nested = BTreeSet::from_iter(nested.map(String::from).chain(self.role.nested()));
         let is_flat = nested.is_empty();
         folder.quiet = None;
-        let entries = offload(self.kept.disk(), move |disk| {
+        let (ring, entries) = offload(self.kept.disk(), move |disk| {
             disk.free_bytes()?;
-            list(disk, &nested)
+            Ok((disk.watch_names(), list(disk, &nested)?))
         })
         .await?;
         // A store that can't be mended must not keep documents from being read, nor strays unseen.
@@ -119,7 +126,7 @@ impl Inlet {
         }
         let is_open = |it: &String| it.ends_with(MARKER) || request::is_request(it);
         let is_quiet = is_flat && folder.strays.is_empty() && !entries.iter().any(is_open);
-        folder.quiet = is_quiet.then_some(entries);
+        folder.quiet = is_quiet.then_some(Quiet { entries, ring });
         taken
     }
 

@@ -16,9 +16,10 @@ use std::time::{Duration, SystemTime};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use idling::Branch;
 use ledger::Revision;
 use tokio::sync::{Mutex, mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Answer, Conflict, Document, Id, Kept, Numbering, Sent};
 pub use strays::Stray;
@@ -26,6 +27,8 @@ pub use strays::Stray;
 const POLL: Duration = Duration::from_millis(100);
 /// While nothing in the folder awaits anything, so many polls in a row only compare its names.
 const QUIET_POLLS: u32 = 9;
+/// A marker follows its document within this, as a rule, so one look finds both.
+const AFTER_RING: Duration = Duration::from_millis(10);
 /// A folder that takes longer than this to look at has hung.
 const LOOK_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -164,10 +167,13 @@ impl Inlet {
                 self.look().await;
                 let quiet = self.folder.lock().await.quiet.take();
                 match quiet {
-                    Some(names) => {
+                    Some(folder::Quiet { entries, ring }) => {
                         self.is_quiet.send_replace(true);
                         let disk = self.kept.disk();
-                        disk.await_other_names(names, POLL, QUIET_POLLS).await;
+                        match ring {
+                            Some(ring) => await_ring(ring).await,
+                            None => disk.await_other_names(entries, POLL, QUIET_POLLS).await,
+                        }
                         self.is_quiet.send_replace(false);
                     }
                     None => sleep(POLL).await,
@@ -187,11 +193,11 @@ impl Inlet {
         };
         tokio::select! {
             biased;
-            never = poll => never,
-            never = self.keep_showing_unsaved() => never,
-            never = self.keep_saving_unsaved() => never,
-            never = self.keep_conflicts() => never,
-            never = serve => never,
+            never = poll.if_woken() => never,
+            never = self.keep_showing_unsaved().if_woken() => never,
+            never = self.keep_saving_unsaved().if_woken() => never,
+            never = self.keep_conflicts().if_woken() => never,
+            never = serve.if_woken() => never,
         }
     }
 
@@ -255,9 +261,34 @@ impl Inlet {
     }
 }
 
+/// Returns once the folder may have other names, or is due for a look all the same.
+async fn await_ring(mut ring: watch::Receiver<()>) {
+    let (began, due) = (
+        Instant::now(),
+        idling::rest(POLL * (QUIET_POLLS + 1)).deadline(),
+    );
+    if timeout_at(due, ring.changed()).await.is_ok() {
+        // A folder that keeps changing gets no more looks than a polled one.
+        sleep(POLL.saturating_sub(began.elapsed()).max(AFTER_RING)).await;
+    }
+}
+
 /// Counts polls, so that a process which was paused doesn't blame its disk.
 async fn wait_awake(time: Duration) {
     for _ in 0..time.as_millis() / POLL.as_millis() {
         sleep(POLL).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ring_brings_a_look_and_a_lost_one_costs_a_second() {
+    for (rings_at, looks_at) in [(0, 100), (500, 510), (5000, 1000)] {
+        let ((bell, ring), began) = (watch::channel(()), Instant::now());
+        tokio::spawn(async move {
+            sleep(Duration::from_millis(rings_at)).await;
+            bell.send(())
+        });
+        await_ring(ring).await;
+        assert_eq!(began.elapsed().as_millis(), looks_at);
     }
 }

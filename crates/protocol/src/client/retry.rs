@@ -326,6 +326,7 @@ impl Replicas {
             Receive::METHOD => PING_SLOWLY,
             _ => PING_AFTER,
         };
+        let mut has_waited = false;
         loop {
             let vouched = || self.took_beat(home).filter(|_| method == Watch::METHOD);
             let midway = vouched().filter(|_| self.is_schedule_near()).map(|beat| {
@@ -333,13 +334,12 @@ impl Replicas {
                 next + HEARTBEAT * u32::from(next <= Instant::now())
             });
             let lag = self.allowance_for_lag();
-            sleep_until(
-                midway
-                    .unwrap_or(Instant::now() + pause)
-                    .max(Instant::now() + lag),
-            )
-            .await;
-            pause = (2 * pause).min(PING_SLOWLY).max(pause);
+            let due = midway.unwrap_or_else(|| match method == Watch::METHOD && has_waited {
+                true => idling::rest(pause).deadline(),
+                false => Instant::now() + pause,
+            });
+            sleep_until(due.max(Instant::now() + lag)).await;
+            (pause, has_waited) = ((2 * pause).min(PING_SLOWLY).max(pause), true);
             if midway.is_none() && vouched().is_some() {
                 continue;
             }

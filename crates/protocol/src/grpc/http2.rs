@@ -8,7 +8,7 @@ use http::Uri;
 use http::uri::PathAndQuery;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use tokio::time::sleep;
+use tokio::time::Instant;
 use tonic::body::Body;
 use tonic::metadata::MetadataValue;
 
@@ -95,14 +95,16 @@ impl Carrier for Http2 {
 async fn hang_up_when_silent(gauge: Gauge, silence: Duration, has_calls: impl Fn() -> bool) {
     let (mut before, mut quiet_for) = (Flow::default(), Duration::ZERO);
     while let Some(now) = gauge.flow() {
+        let began = Instant::now();
         if now.progress_since(std::mem::replace(&mut before, now)) > 0 {
             quiet_for = Duration::ZERO;
         } else if quiet_for >= silence + silence / 2 {
             return gauge.hang_up();
         }
+        let pause = idling::rest(silence / 4);
         if has_calls() || now.is_sending {
-            quiet_for += silence / 4;
+            quiet_for += pause.deadline().saturating_duration_since(began);
         }
-        sleep(silence / 4).await;
+        pause.await;
     }
 }

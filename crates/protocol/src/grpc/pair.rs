@@ -25,7 +25,7 @@ use rustls::{
     SignatureScheme,
 };
 use summary::Digest;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -113,6 +113,8 @@ impl Link {
         let converse = |mut stream| async move {
             read_name(&mut stream).await?;
             let tls = self.tls.current();
+            // rustls by itself reads 4 kB at a time, and a proof is tens of megabytes.
+            let stream = BufReader::with_capacity(PIECE_BYTES, stream);
             let stream = limited(tls.1.accept(stream)).await?;
             let [theirs, own] = passwords(tls.2, stream.get_ref().1)?;
             let is_for_keys = stream.get_ref().1.alpn_protocol() == Some(KEYS_PROTOCOL);

@@ -220,7 +220,7 @@ impl State {
         let (horizon, is_tick) = (self.horizon.clone(), now.steady >= self.next_tick);
         self.now = now;
         if is_tick {
-            self.next_tick = now.steady + TICK;
+            self.next_tick = idling::whole_second_by(now.steady, TICK);
         }
         self.watch_clock();
         for event in events {

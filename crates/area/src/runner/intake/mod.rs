@@ -17,6 +17,7 @@ use std::time::Duration;
 use agent::{Site, watch_disk};
 use documents::{Document, Holdings, Id, Inlet, Kept, Troubles};
 use grid::AreaFiles;
+use idling::Branch;
 use station::Config;
 use station::inputs::{Current, First, Judge, METER, Review, TIE_SWITCHES, is_noted, meter};
 use station::state::{Event, TICK};
@@ -261,11 +262,11 @@ impl StationRunner {
         self.take_in().await;
         tokio::select! {
             biased;
-            never = self.inlet().run() => never,
-            never = self.keep_judging() => never,
-            never = self.keep_reading_early() => never,
-            never = self.keep_judging_aside() => never,
-            never = self.keep_verdicts_saved() => never,
+            never = self.inlet().run().if_woken() => never,
+            never = self.keep_judging().if_woken() => never,
+            never = self.keep_reading_early().if_woken() => never,
+            never = self.keep_judging_aside().if_woken() => never,
+            never = self.keep_verdicts_saved().if_woken() => never,
         }
     }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use station::state::{State, TICK};
 use station::telecontrol::Points;
 use summary::Digest;
-use tokio::time::timeout;
+use tokio::time::timeout_at;
 
 use super::messages::{FileBatch, Request};
 use super::{Pair, Place, first};
@@ -266,7 +266,7 @@ impl StationRunner {
                 pair.proofs.send_replace(());
             }
             let pause = if gaps.is_empty() { SURVEY_EVERY } else { TICK };
-            _ = timeout(pause, pair.survey_due.notified()).await;
+            _ = timeout_at(idling::rest(pause).deadline(), pair.survey_due.notified()).await;
         }
     }
 

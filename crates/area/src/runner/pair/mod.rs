@@ -222,7 +222,7 @@ impl Pair {
         let is_named =
             |it: Homes| it.active == *caller && it.standby.as_ref() == Some(&place.machine);
         // One that has just started may not have heard of its own last note.
-        self.check_waiting().is_ok()
+        self.is_waiting()
             && place.is_named()
             && !origin.is_replaced
             && place.now().homes.is_some_and(is_named)

@@ -3,6 +3,7 @@
 //! Such a file only grows, so its name and length say whether the standby has it. Every call blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -65,6 +66,13 @@ impl Stock {
     }
 }
 
+/// By file of pages, the proofs and orders that referred to it at the last offer, and the length that was offered.
+///
+/// A full summary adds to the file that its coarse one is in. To offer each new length would send the whole file
+/// again and again meanwhile.
+#[derive(Default)]
+pub struct Offered(BTreeMap<String, (BTreeSet<Digest>, u64)>);
+
 impl StationRunner {
     /// The disk that such files are on, and what their paths begin with.
     fn place_of(&self, batch: FileBatch, is_pack: bool) -> Result<(Arc<dyn Disk>, String)> {
@@ -111,8 +119,8 @@ impl StationRunner {
         Ok(names.filter(|it| is_wanted(it)).filter_map(item).collect())
     }
 
-    /// Pages come before the proofs that refer to them.
-    pub(super) fn list(&self, batch: FileBatch) -> Result<Vec<Item>> {
+    /// Pages come before the proofs that refer to them. What a file has grown by counts once a new one does.
+    pub(super) fn list(&self, batch: FileBatch, offered: &mut Offered) -> Result<Vec<Item>> {
         if batch == FileBatch::Archive && self.config.archive.is_none() {
             return Ok(Vec::new());
         } else if batch == FileBatch::Archive {
@@ -131,7 +139,16 @@ impl StationRunner {
             .flat_map(|it| it.outbox.borrow().0.orders.clone());
         users.extend(orders.filter_map(|it| Some(it.schedule.as_ref()?.index.to_vec())));
         let is_used = |name: &str| users.iter().any(|it| refers_to(it, name));
-        Ok([self.items(batch, true, is_used)?, proofs].concat())
+        let (mut packs, before) = (self.items(batch, true, is_used)?, take(&mut offered.0));
+        for pack in &mut packs {
+            let own = users.iter().filter(|it| refers_to(it, &pack.name));
+            let own = BTreeSet::from_iter(own.map(|it| Digest::of(it)));
+            if let Some((_, length)) = before.get(&pack.name).filter(|it| own.is_subset(&it.0)) {
+                pack.length = pack.length.min(*length);
+            }
+            offered.0.insert(pack.name.clone(), (own, pack.length));
+        }
+        Ok([packs, proofs].concat())
     }
 
     pub(super) fn read_piece(&self, item: &Item, span: Range<u64>) -> Result<Vec<u8>> {
@@ -227,7 +244,7 @@ impl StationRunner {
         })?)?;
         let (idle, used) = (
             Spool::idle_in(&self.solver.pages),
-            self.list(FileBatch::Proofs)?,
+            self.list(FileBatch::Proofs, &mut Offered::default())?,
         );
         let is_unused = |name: &str| {
             idle.iter().any(|it| it == name) && !is_in(offered, name) && !is_in(&used, name)

@@ -31,6 +31,10 @@ fn encode<T: Serialize>(reply: Result<T>) -> Bytes {
 }
 
 impl Pair {
+    pub(super) fn is_waiting(&self) -> bool {
+        matches!(*self.role.borrow(), Role::Waiting { .. })
+    }
+
     /// Gives the incarnation that it waits behind.
     pub(super) fn check_waiting(&self) -> Result<u64> {
         match *self.role.borrow() {
@@ -178,7 +182,7 @@ impl StationRunner {
             peer: pair.partner(),
             is_candidate: self.has_inputs()
                 && pair.is_named()
-                && pair.check_waiting().is_ok()
+                && pair.is_waiting()
                 && pair.has_answer_within(RECENT),
             freshness: pair.freshness(),
             time: self.horizon.borrow().clock.time(self.now()),
@@ -187,7 +191,7 @@ impl StationRunner {
             unshared: Vec::new(),
             named: status.incarnation,
             saved_in: status.saved.as_ref().map(|it| it.cycle),
-            proved: proved.filter(|it| pair.check_waiting().is_err() || lock(&pair.stock).has(*it)),
+            proved: proved.filter(|it| !pair.is_waiting() || lock(&pair.stock).has(*it)),
             is_outrun: lock(&pair.looks).is_outrun(),
             trouble: status.own_trouble(),
             is_stopped: status
@@ -217,8 +221,8 @@ impl StationRunner {
         ensure!(is_next, "it has missed an update");
         ensure!(self.step(|it| it.is_waiting()), "it is about to take over");
         let afresh = update.is_whole.then_some(Entry::Afresh).into_iter();
-        self.post
-            .send(Event::Mirrored(afresh.chain(update.entries).collect()));
+        // The step below takes it, so no other need be woken.
+        _ = (self.post.0).send(Event::Mirrored(afresh.chain(update.entries).collect()));
         (*last, *lock(&pair.updated_at)) = (update.number, Some(self.now().steady));
         let (switches, points) = self.step(|it| (it.own_switches(), it.points_ahead()));
         self.check_updates(pair);

@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use documents::Holdings;
+use idling::{Branch, rest};
 use pool::{Holding, Lack};
 use station::state::{Event, TICK};
 use station::status::STANDBY;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::messages::{FileBatch, Item, Receipt, Request, Role, Update};
+use super::proof_files::Offered;
 use super::{Counting, Pair};
 use crate::runner::{StationRunner, lock};
 
@@ -96,10 +98,10 @@ impl StationRunner {
         };
         tokio::select! {
             biased;
-            never = self.keep_following(pair) => never,
-            never = self.ship_in_each_role(pair) => never,
-            never = self.leave_when_unnamed(pair) => never,
-            never = self.keep_homes_saved() => never,
+            never = self.keep_following(pair).if_woken() => never,
+            never = self.ship_in_each_role(pair).if_woken() => never,
+            never = self.leave_when_unnamed(pair).if_woken() => never,
+            never = self.keep_homes_saved().if_woken() => never,
         }
     }
 
@@ -126,7 +128,7 @@ impl StationRunner {
                         if lock(&pair.updated_at).is_none_or(is_late) {
                             self.meter_log.note_apart();
                         }
-                        sleep(TICK).await;
+                        rest(TICK).await;
                     }
                 };
                 // A waiting copy sets its role anew every second.
@@ -134,8 +136,8 @@ impl StationRunner {
                     biased;
                     _ = roles.wait_for(|it| matches!(it, Role::Active { .. })) => {}
                     () = pair.parted_from(&partner) => {}
-                    never = watch => return never,
-                    never = self.keep_sharing(pair) => return never,
+                    never = watch.if_woken() => return never,
+                    never = self.keep_sharing(pair).if_woken() => return never,
                 }
                 continue;
             };
@@ -154,20 +156,20 @@ impl StationRunner {
                     if pair.lacks_update() {
                         self.meter_log.note_apart();
                     }
-                    sleep(TICK).await;
+                    rest(TICK).await;
                 }
             };
             tokio::select! {
                 biased;
                 _ = roles.changed() => {}
                 () = pair.parted_from(&partner) => {}
-                never = self.ship_record(pair, incarnation) => return never,
-                never = self.ship_files(pair, FileBatch::Proofs) => return never,
-                never = self.ship_files(pair, FileBatch::Archive) => return never,
-                never = self.ship_readings(pair) => return never,
-                never = self.keep_surveying(pair) => return never,
-                never = watch => return never,
-                never = self.give_way_if_unfit(pair, token) => return never,
+                never = self.ship_record(pair, incarnation).if_woken() => return never,
+                never = self.ship_files(pair, FileBatch::Proofs).if_woken() => return never,
+                never = self.ship_files(pair, FileBatch::Archive).if_woken() => return never,
+                never = self.ship_readings(pair).if_woken() => return never,
+                never = self.keep_surveying(pair).if_woken() => return never,
+                never = watch.if_woken() => return never,
+                never = self.give_way_if_unfit(pair, token).if_woken() => return never,
             }
         }
     }
@@ -216,7 +218,7 @@ impl StationRunner {
                 biased;
                 _ = notes.changed() => {}
                 _ = holdings.changed() => {}
-                () = sleep(UPDATE_EVERY) => {}
+                () = rest(UPDATE_EVERY) => {}
             }
         }
     }
@@ -235,10 +237,11 @@ impl StationRunner {
             FileBatch::Proofs => pair.proofs.subscribe(),
             FileBatch::Archive => pair.archive.subscribe(),
         };
+        let mut offered = Offered::default();
         loop {
             changes.mark_unchanged();
             if pair
-                .attempt(batch.holding(), self.supply(pair, batch))
+                .attempt(batch.holding(), self.supply(pair, batch, &mut offered))
                 .await
                 .is_some()
             {
@@ -248,7 +251,12 @@ impl StationRunner {
     }
 
     /// Returns once neither copy lacks anything.
-    async fn supply(self: &Arc<Self>, pair: &Pair, batch: FileBatch) -> Result<()> {
+    async fn supply(
+        self: &Arc<Self>,
+        pair: &Pair,
+        batch: FileBatch,
+        offered: &mut Offered,
+    ) -> Result<()> {
         let other = pair.partner().context("the pool has yet to choose one")?;
         let _names = match batch {
             FileBatch::Proofs => None,
@@ -261,7 +269,12 @@ impl StationRunner {
                 FileBatch::Proofs => Vec::new(),
                 FileBatch::Archive => self.compare_archives(pair, &other).await?,
             };
-            let items = self.blocking(move |station| station.list(batch)).await?;
+            let mut own = std::mem::take(offered);
+            let (items, own) = self
+                .blocking(move |it| (it.list(batch, &mut own), own))
+                .await;
+            *offered = own;
+            let items = items?;
             if batch == FileBatch::Proofs {
                 let proofs = items.iter().filter(|it| !it.is_pack);
                 *lock(&pair.offered) = proofs.map(|it| it.name.clone()).collect();

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use documents::{Document, Holdings, Id, Inventory};
 use station::inputs::{METER, TIE_SWITCHES, is_noted};
 use station::state::{Event, NoteCitations, TICK};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout_at};
 
 use super::messages::{Offer, Origin, Reply, Request, Role, Stock};
 use super::sender::UPDATE_EVERY;
@@ -48,7 +48,7 @@ impl Stock {
 impl Pair {
     /// Only a copy that has heard the note, and waits, knows that the other is the one to follow.
     fn weigh(&self, mut theirs: Stock) -> Stock {
-        theirs.is_active &= self.check_waiting().is_ok();
+        theirs.is_active &= self.is_waiting();
         theirs
     }
 
@@ -126,7 +126,7 @@ impl StationRunner {
                     _ = heard.changed() => {}
                 }
             };
-            _ = timeout(UPDATE_EVERY, change).await;
+            _ = timeout_at(idling::rest(UPDATE_EVERY).deadline(), change).await;
         }
     }
 

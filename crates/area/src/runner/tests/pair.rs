@@ -146,6 +146,40 @@ async fn pages_that_have_rotted_on_the_standby_are_sent_again() {
 }
 
 #[tokio::test]
+async fn a_file_of_pages_that_grows_is_sent_again_only_for_a_new_proof() {
+    let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    let (proof, station) = (copies.active.pass(-2.0).await, &copies.active.station);
+    let (store, summary) = (
+        store::Store::new(station.around.disk.clone()),
+        Digest::of(&proof.summary),
+    );
+    store.save_proof(1, summary, &proof.private).await.unwrap();
+    let (first, pair) = (packs(&copies.active), station.pair.as_ref().unwrap());
+    let offer = async || {
+        pair.proofs.send_replace(());
+        tokio::time::sleep(DELAY).await;
+        while pair.lack(Counting::After(Duration::ZERO)).is_some() {
+            tokio::time::sleep(DELAY).await;
+        }
+        packs(&copies.standby)
+    };
+    let story = async {
+        while offer().await != first {}
+        let (name, bytes) = first.first_key_value().unwrap();
+        let disk = RealDisk::open(&station.solver.pages).unwrap();
+        disk.write(name, bytes.len() as u64, b"a later page")
+            .unwrap();
+        assert!(offer().await == first && offer().await == first);
+
+        let mut later = archive::PrivateProof::decode("it", &proof.private).unwrap();
+        later.origin = None;
+        (store.save_proof(2, summary, &later.encode().unwrap()).await).unwrap();
+        while offer().await != packs(&copies.active) {}
+    };
+    copies.run(story).await;
+}
+
+#[tokio::test]
 async fn a_standby_on_a_clone_of_the_active_disk_stops_naming_that_incarnation() {
     let clone = Rig::with_readings();
     clone.pass(-2.0).await;
