@@ -128,14 +128,15 @@ fn copy_pages(pages: &Path, folder: PathBuf, cycle: u64, private: &[u8]) -> io::
             io::copy(&mut rest, &mut File::options().append(true).open(copy)?)?;
         }
     }
-    if let Some(evidence) = open(pages).filter(|_| !is_archived()) {
+    let was_whole = is_archived();
+    if let Some(evidence) = open(pages).filter(|_| !was_whole) {
         for (name, offset, bytes) in evidence.intact_pages() {
             let copy = File::options().write(true).open(folder.join(name))?;
             copy.write_all_at(&bytes, offset)?;
         }
     }
     names.iter().try_for_each(|name| copies.sync(name))?;
-    if !is_archived() {
+    if !was_whole && !is_archived() {
         tracing::error!(cycle, "some of a proof's pages were lost before archiving");
     }
     Ok(())
