@@ -39,7 +39,7 @@ impl Prover {
                 self.inputs
                     .gather(block, block.certain(), &tile.points[0], &mut self.columns);
                 let size = size(scene, &self.columns);
-                let flow = &mut self.lines.flow;
+                let flow = &mut self.fitter.flow;
                 flow.begin(scene);
                 flow.load(scene, &self.columns);
                 let (mut sent, mut moved): (Spans, _) = (flow.step(scene), [0.0; LANES]);

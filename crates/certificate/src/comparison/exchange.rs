@@ -8,6 +8,7 @@ use super::inputs::{SLICES, Slice};
 use super::patches::{Cutter, Group};
 use super::plan::{Patch, pulled};
 use super::rim::boundary;
+use super::rounds::{ABREAST, Rounds, compare, narrow};
 use super::span::LANES;
 use super::tree::Tree;
 use super::{Prover, Scene};
@@ -137,9 +138,21 @@ impl Prover {
         let (blends, mut slices) = (Vec::from_iter(members.iter().map(blends)), Vec::new());
         for (index, (patch, points)) in patches.iter().zip(&blends).enumerate() {
             let own = patch.slices(points);
-            slices.extend(own.map(|slice| (index, patch.rounds, slice)));
+            slices.extend(own.map(|slice| ((index, 0), patch.rounds, slice)));
         }
-        // A tile takes as long as its largest slice.
+        // A tile takes as long as its largest slice, so those share their points with any spare lanes.
+        for _ in slices.len()..slices.len().next_multiple_of(SLICES) {
+            let largest = slices.iter_mut().max_by_key(|it| it.2.points.len());
+            let Some(((index, first), rounds, slice)) = largest.filter(|it| it.2.points.len() > 1)
+            else {
+                break;
+            };
+            let points;
+            (slice.points, points) = slice.points.split_at(slice.points.len() / 2);
+            let place = (*index, *first + slice.points.len());
+            let other = (place, *rounds, Slice { points, ..*slice });
+            slices.push(other);
+        }
         slices.sort_by_key(|it| (it.1, it.2.points.len()));
         let mut reaches = Vec::from_iter(
             members
@@ -150,10 +163,9 @@ impl Prover {
         for chunk in alike.flat_map(|it| it.chunks(SLICES)) {
             let own = Vec::from_iter(chunk.iter().map(|it| it.2));
             let sent = self.send(tree, day.band, &own, chunk[0].1);
-            for (place, &(index, ..)) in chunk.iter().enumerate() {
-                for ((reach, point), sent) in
-                    reaches[index].iter_mut().zip(&members[index]).zip(&sent)
-                {
+            for (place, &((index, first), _, slice)) in chunk.iter().enumerate() {
+                let own = reaches[index].iter_mut().zip(&members[index]).skip(first);
+                for ((reach, point), sent) in own.zip(&sent[..slice.points.len()]) {
                     for (busbar, lanes) in sent.iter().enumerate() {
                         for lane in [place, place + SLICES] {
                             let nudge = point.nudge * f64::from(busbar == 0);
@@ -179,33 +191,45 @@ impl Prover {
         let mut sent = vec![vec![[[Complex::ZERO; 2]; LANES]; tree.busbars]; tile.points.len()];
         for block in &tree.blocks {
             let scene = Scene::new(tree, &self.given, block, &tile.top);
-            self.lines
-                .fit(scene, &self.inputs, &tile, &mut self.columns);
-            for (point, sent) in tile.points.iter().zip(&mut sent) {
-                self.inputs
-                    .gather(block, block.certain(), point, &mut self.columns);
-                self.rounds.begin(scene, &self.lines, &self.columns, false);
-                for _ in 1..rounds {
-                    self.rounds.compare(scene, &self.lines, false);
-                    self.rounds.narrow(scene, false);
+            (self.fitter).fit(
+                scene,
+                (&self.inputs, &tile),
+                &mut self.columns,
+                &mut self.lines,
+            );
+            for (points, sent) in tile.points.chunks(ABREAST).zip(sent.chunks_mut(ABREAST)) {
+                let batches = &mut self.rounds[..points.len()];
+                for (point, own) in points.iter().zip(&mut *batches) {
+                    self.inputs
+                        .gather(block, block.certain(), point, &mut self.columns);
+                    own.begin(scene, &self.lines, &self.columns, false);
                 }
-                let ([p, q], is_sound) = (
-                    self.rounds.compare(scene, &self.lines, false),
-                    self.rounds.is_sound(),
-                );
-                for (lane, sum) in sent[block.busbar].iter_mut().enumerate() {
-                    let at = |it: F32s| f64::from(it.0[lane]);
-                    for (side, far) in [-Reach::FAR, Reach::FAR].into_iter().enumerate() {
-                        let own = Complex::new(at(p[side]), at(q[side]));
-                        sum[side] += if is_sound[lane] && own.is_finite() {
-                            own
-                        } else {
-                            Complex::new(far, far)
-                        };
-                    }
+                for _ in 1..rounds {
+                    compare(batches, scene, &self.lines, false);
+                    narrow(batches, scene, false);
+                }
+                compare(batches, scene, &self.lines, false);
+                for (own, sent) in batches.iter().zip(sent) {
+                    add_sent(own, &mut sent[block.busbar]);
                 }
             }
         }
         sent
+    }
+}
+
+/// Adds what a block sends to each lane's least and greatest corner.
+fn add_sent(batch: &Rounds, sums: &mut [[Complex; 2]; LANES]) {
+    let ([p, q], is_sound) = (batch.sent, batch.is_sound());
+    for (lane, sum) in sums.iter_mut().enumerate() {
+        let at = |it: F32s| f64::from(it.0[lane]);
+        for (side, far) in [-Reach::FAR, Reach::FAR].into_iter().enumerate() {
+            let own = Complex::new(at(p[side]), at(q[side]));
+            sum[side] += if is_sound[lane] && own.is_finite() {
+                own
+            } else {
+                Complex::new(far, far)
+            };
+        }
     }
 }

@@ -31,6 +31,8 @@ pub struct Fixed {
     /// P and Q for each unit of W, and of its root.
     pub per_square: [f32; 2],
     pub per_voltage: [f32; 2],
+    /// Whether there is any of the latter.
+    pub follows_voltage: bool,
     /// The disc that errors add to its flow. In a mesh, they also move its u by up to the wobble.
     pub radius: f32,
     pub wobble: f32,
@@ -151,6 +153,7 @@ impl Given {
                 .map(|[in_p, in_q]| [range(own.re, in_p), range(own.im, in_q)]);
             [fixed.per_square, fixed.per_voltage] =
                 [per_square, per_voltage].map(|it| [it.re as f32, it.im as f32]);
+            fixed.follows_voltage = fixed.per_voltage != [0.0; 2];
             fixed.radius = (radius * (1.0 + f64::from(row.slack))) as f32;
             fixed.is_curved = drop > 0.0;
             fixed.are_others_curved = std::mem::take(&mut others[row.depth]);

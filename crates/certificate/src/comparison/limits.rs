@@ -5,9 +5,10 @@
 use grid::Limit;
 use grid::lanes::{F32, F32s, Simd, dispatch, prelude::*};
 
-use super::inputs::{SLICES, Slice};
+use super::inputs::{Fit, SLICES, Slice};
+use super::lines::Lines;
 use super::plan::{Blend, Patch};
-use super::rounds::Rounds;
+use super::rounds::{ABREAST, Rounds, compare, measure, narrow};
 use super::span::{LANES, Span, at_least};
 use super::spread::Extent;
 use super::tree::Tree;
@@ -32,6 +33,9 @@ pub struct Judge {
     /// By row of a block: the same in lanes, and the centre's excesses.
     extents: Vec<[F32s; 4]>,
     central: Vec<[F32s; 3]>,
+    /// The last tile's lines by block, and what they were fitted to. Pulls are mostly eased under the same.
+    lines: Vec<Lines>,
+    fitted: Vec<([f64; 2], Vec<Blend>, Fit)>,
 }
 
 /// The limit that each lane's centre misses by most, and by how much.
@@ -76,34 +80,51 @@ impl Prover {
     ) -> (Vec<F32s>, Misses) {
         let tile = self.inputs.tile(band, slices);
         let (mut pulls, mut misses) = (vec![F32s::ZERO; tile.points.len()], [None; LANES]);
-        for block in &tree.blocks {
+        let fitted = Vec::from_iter(
+            slices
+                .iter()
+                .map(|it| (it.ends, it.guides.to_vec(), it.fit)),
+        );
+        let (is_known, mut all_lines) = (
+            fitted == self.judge.fitted,
+            std::mem::take(&mut self.judge.lines),
+        );
+        all_lines.resize_with(tree.blocks.len(), Lines::default);
+        for (block, lines) in tree.blocks.iter().zip(&mut all_lines) {
             let scene = Scene::new(tree, &self.given, block, &tile.top);
-            self.lines
-                .fit(scene, &self.inputs, &tile, &mut self.columns);
+            if !is_known {
+                (self.fitter).fit(scene, (&self.inputs, &tile), &mut self.columns, lines);
+            }
             self.judge.begin(scene);
-            for (index, (point, pulls)) in tile.points.iter().zip(&mut pulls).enumerate() {
-                let count = block.certain() + block.sites;
-                self.inputs.gather(block, count, point, &mut self.columns);
-                self.rounds.begin(scene, &self.lines, &self.columns, true);
-                for _ in 0..rounds {
-                    self.rounds.compare(scene, &self.lines, true);
-                    self.rounds.narrow(scene, true);
+            for (first, points) in (0..).step_by(ABREAST).zip(tile.points.chunks(ABREAST)) {
+                let batches = &mut self.rounds[..points.len()];
+                for (point, own) in points.iter().zip(&mut *batches) {
+                    let count = block.certain() + block.sites;
+                    self.inputs.gather(block, count, point, &mut self.columns);
+                    own.begin(scene, lines, &self.columns, true);
                 }
-                self.rounds.measure(scene, &self.lines);
-                let is_sound = self.rounds.is_sound();
-                dispatch!(simd => match index {
-                    0 => self.judge.centre(simd, scene, &self.rounds, &mut misses),
-                    _ => self.judge.pull(simd, scene, &self.rounds, pulls),
-                });
-                for lane in (0..LANES).filter(|&lane| !is_sound[lane]) {
-                    pulls.0[lane] = 1.0;
-                    if index == 0 {
-                        misses[lane] = Some((f32::INFINITY, None));
+                for _ in 0..rounds {
+                    compare(batches, scene, lines, true);
+                    narrow(batches, scene, true);
+                }
+                measure(batches, scene, lines);
+                for (index, own) in (first..).zip(&*batches) {
+                    let (pulls, is_sound) = (&mut pulls[index], own.is_sound());
+                    dispatch!(simd => match index {
+                        0 => self.judge.centre(simd, scene, own, &mut misses),
+                        _ => self.judge.pull(simd, scene, own, pulls),
+                    });
+                    for lane in (0..LANES).filter(|&lane| !is_sound[lane]) {
+                        pulls.0[lane] = 1.0;
+                        if index == 0 {
+                            misses[lane] = Some((f32::INFINITY, None));
+                        }
                     }
                 }
             }
             self.judge.end(scene);
         }
+        (self.judge.lines, self.judge.fitted) = (all_lines, fitted);
         (pulls, misses)
     }
 }
@@ -112,6 +133,11 @@ impl Judge {
     pub fn forget(&mut self, tree: &Tree) {
         self.hull.clear();
         self.hull.resize(tree.rows.len(), [f32::MIN; 4]);
+    }
+
+    /// Call it when the inputs change.
+    pub fn forget_lines(&mut self) {
+        self.fitted.clear();
     }
 
     fn begin(&mut self, scene: Scene) {
@@ -143,8 +169,8 @@ impl Judge {
         let (row, state) = (&scene.rows[index], &rounds.rows[index]);
         let (w, radius) = (Span::load(simd, &state.w), scene.fixed[index].radius);
         let (p, q) = (
-            Span::load(simd, &state.sent[0]),
-            Span::load(simd, &state.sent[1]),
+            Span::load(simd, &rounds.flows[index].sent[0]),
+            Span::load(simd, &rounds.flows[index].sent[1]),
         );
         for (most, own) in self.extents[index]
             .iter_mut()

@@ -31,6 +31,11 @@ pub struct Lines {
     /// The shares a and b of each of the period's ramps and bends, from the block's first on.
     pub ramps: Vec<Spans>,
     pub bends: Vec<Spans>,
+}
+
+/// The working space for making those.
+#[derive(Clone, Debug, Default)]
+pub struct Fitter {
     pub flow: Flow,
     /// By row.
     seen: Vec<Seen>,
@@ -62,8 +67,14 @@ struct Seen {
     opposed: F32s,
 }
 
-impl Lines {
-    pub fn fit(&mut self, scene: Scene, inputs: &Inputs, tile: &Tile, columns: &mut Vec<F32s>) {
+impl Fitter {
+    pub fn fit(
+        &mut self,
+        scene: Scene,
+        (inputs, tile): (&Inputs, &Tile),
+        columns: &mut Vec<F32s>,
+        lines: &mut Lines,
+    ) {
         let unseen = Seen {
             ranges: [[F32s::splat(f32::MAX), F32s::splat(f32::MIN)]; 3],
             loading: F32s::splat(NEAR_RATING),
@@ -92,8 +103,8 @@ impl Lines {
                 self.see(simd, scene, (is_new, tile), columns);
             });
         }
-        (self.rows).resize(self.rows.len().max(scene.rows.len()), Line::default());
-        dispatch!(simd => self.draw(simd, scene));
+        (lines.rows).resize(lines.rows.len().max(scene.rows.len()), Line::default());
+        dispatch!(simd => self.draw(simd, scene, lines));
     }
 
     /// Takes in one guide's flow. A line's distance from its curve costs a sector only where a point is near a limit.
@@ -174,9 +185,9 @@ impl Lines {
     }
 
     #[inline(always)]
-    fn draw<S: Simd>(&mut self, simd: S, scene: Scene) {
+    fn draw<S: Simd>(&self, simd: S, scene: Scene, lines: &mut Lines) {
         let (zero, one) = (F32::splat(simd, 0.0), F32::splat(simd, 1.0));
-        for (row, (line, seen)) in scene.rows.iter().zip(self.rows.iter_mut().zip(&self.seen)) {
+        for (row, (line, seen)) in scene.rows.iter().zip(lines.rows.iter_mut().zip(&self.seen)) {
             let [w, p, q] = &seen.ranges;
             let w = both_ends(simd, w).middle();
             let per_square = one / w;
@@ -198,18 +209,19 @@ impl Lines {
             line.credits[1].store(opposed.simd_gt(0.0).select(one, zero));
         }
         let (of_ramps, of_bends) = self.distances.split_at(scene.ramps().len());
-        self.ramps.clear();
+        lines.ramps.clear();
         for (ramp, distances) in scene.ramps().iter().zip(of_ramps) {
-            self.ramps
+            lines
+                .ramps
                 .push(shares(simd, distances, ramp.top - ramp.foot));
         }
-        self.bends.clear();
+        lines.bends.clear();
         for (bend, distances) in scene.bends().iter().zip(of_bends) {
             let mut own = shares(simd, distances, bend.ends[1] - bend.ends[0]);
             for (share, _) in own.iter_mut().zip(bend.has_knees).filter(|it| !it.1) {
                 *share = F32s::splat(1.0);
             }
-            self.bends.push(own);
+            lines.bends.push(own);
         }
     }
 }

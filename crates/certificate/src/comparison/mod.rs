@@ -7,7 +7,7 @@
 //! | `matrix`, `mesh` | The loops, as a linear map |
 //! | `tree`, `given`, `inputs` | The network, one period, and its witnesses |
 //! | `flow`, `lines` | Some guides' power flows, and the lines that suit those |
-//! | `rounds` | One point's boxes under those lines |
+//! | `rounds` | Some points' boxes under those lines |
 //! | `limits`, `sectors` | Witnesses are pulled until their boxes are lawful |
 //! | `spread` | The solution is unique, and errors move it only so far |
 //! | `corners`, `gaps`, `patches` | The pulled witnesses' own flows say where to cut the triangulation |
@@ -47,9 +47,9 @@ use corners::Solved;
 use given::{Bend, Doubt, Fixed, Given, Ramp};
 use inputs::Inputs;
 use limits::Judge;
-use lines::Lines;
+use lines::{Fitter, Lines};
 pub use plan::{Patch, Plan};
-use rounds::Rounds;
+use rounds::{ABREAST, Rounds};
 use sectors::Pulled;
 use span::Spans;
 pub use tree::Tree;
@@ -65,8 +65,9 @@ pub struct Prover {
     inputs: Inputs,
     /// One batch's, for one block.
     columns: Vec<F32s>,
+    fitter: Fitter,
     lines: Lines,
-    rounds: Rounds,
+    rounds: [Rounds; ABREAST],
     judge: Judge,
     /// By slot, from the last proof.
     solved: Vec<Solved>,
@@ -134,6 +135,7 @@ impl Prover {
         slots: &[usize],
         outputs: Outputs,
     ) -> Option<()> {
+        self.judge.forget_lines();
         self.inputs.fill(network, period, slots, outputs);
         self.given.fill(network, period)
     }

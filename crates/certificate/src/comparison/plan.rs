@@ -123,8 +123,12 @@ impl Prover {
         let mut ramps = Vec::new();
         for block in &tree.blocks {
             let scene = Scene::new(tree, &self.given, block, &tile.top);
-            self.lines
-                .fit(scene, &self.inputs, &tile, &mut self.columns);
+            (self.fitter).fit(
+                scene,
+                (&self.inputs, &tile),
+                &mut self.columns,
+                &mut self.lines,
+            );
             ramps.extend_from_slice(&self.lines.ramps);
             for (lane, own) in all.iter_mut().enumerate() {
                 for (row, line) in scene.rows.iter().zip(&self.lines.rows) {

@@ -151,13 +151,11 @@ impl Prover {
         let open = |(members, (_, pulls)): &Proven| {
             Vec::from_iter((0..members.len()).filter(|&it| pulls[it] > start[members[it]]))
         };
-        let open = Vec::from_iter(
-            sectors
-                .iter()
-                .map(open)
-                .enumerate()
-                .filter(|it| !it.1.is_empty()),
-        );
+        // Even a sector with none open keeps its lanes, so that the lines needn't be fitted again.
+        let open = Vec::from_iter(sectors.iter().map(open).enumerate());
+        if open.iter().all(|it| it.1.is_empty()) {
+            return;
+        }
         let trials = open.iter().map(|(index, places)| {
             let (members, (patch, _)) = &sectors[*index];
             let own = places

@@ -69,6 +69,24 @@ impl<S: Simd> Span<S> {
         Self::new(fused(low, factor, self.low), fused(high, factor, self.high))
     }
 
+    /// [`Self::plus`] for a factor that isn't negative.
+    #[inline(always)]
+    pub fn raised(self, other: Self, factor: f32) -> Self {
+        Self::new(
+            fused(other.low, factor, self.low),
+            fused(other.high, factor, self.high),
+        )
+    }
+
+    /// Takes off another range times such a factor.
+    #[inline(always)]
+    pub fn lowered(self, other: Self, factor: f32) -> Self {
+        Self::new(
+            fused(other.high, -factor, self.low),
+            fused(other.low, -factor, self.high),
+        )
+    }
+
     #[inline(always)]
     pub fn widened(self, by: F32<S>) -> Self {
         Self::new(self.low - by, self.high + by)

@@ -58,6 +58,10 @@ pub struct Row {
     pub z: Complex,
     pub r: f32,
     pub x: f32,
+    /// 2x̂, which is 0 for a capacitor.
+    pub reactance: f32,
+    /// Whether r and x are both positive.
+    pub is_inductive: bool,
     /// |z|, and its square.
     pub size: f32,
     pub square: f32,
@@ -328,6 +332,8 @@ impl Row {
             z,
             r: z.re as f32,
             x: z.im as f32,
+            reactance: 2.0 * (z.im as f32).max(0.0),
+            is_inductive: z.re as f32 > 0.0 && z.im as f32 > 0.0,
             size: z.norm() as f32,
             square: z.norm_sqr() as f32,
             scale,

@@ -126,7 +126,7 @@ impl Flow {
                 let [own_p, own_q] = &self.sites[site as usize];
                 (p, q) = (p + own_p.load(simd), q + own_q.load(simd));
             }
-            if fixed.per_voltage != [0.0; 2] {
+            if fixed.follows_voltage {
                 p = fused(w.sqrt(), fixed.per_voltage[0], p);
                 q = fused(w.sqrt(), fixed.per_voltage[1], q);
             }
@@ -169,17 +169,15 @@ impl Flow {
             );
             state.step.store(step);
             let passed = Span::new(fused(loss, -row.r, p), fused(loss, -row.x, q));
-            let above = &mut self.sums[row.above];
             match row.is_next {
                 true => [next[0], next[1]] = [passed.low, passed.high],
-                false => passed.add_to(&mut above.sent),
+                false => passed.add_to(&mut self.sums[row.above].sent),
             }
             if fixed.is_curved {
                 let response = match row.held {
                     Some([middle, _]) => Span::new(fused(slope, middle[0], constant), zero),
                     None => {
-                        let damping =
-                            (zero + 1.0) / fused(slope, -2.0 * row.x.max(0.0), zero + 1.0);
+                        let damping = (zero + 1.0) / fused(slope, -row.reactance, zero + 1.0);
                         Span::new(fused(slope, step, constant) * damping, slope * damping)
                     }
                 };
@@ -188,6 +186,7 @@ impl Flow {
                 if row.is_next {
                     [next[2], next[3], next[4]] = [curves, response.low, response.high];
                 } else {
+                    let above = &mut self.sums[row.above];
                     response.add_to(&mut above.response);
                     above.curves.accumulate(curves);
                 }
@@ -211,11 +210,7 @@ impl Flow {
             w = above + state.step.load(simd);
             if fixed.is_curved && !row.is_meshed {
                 let response = Span::load(simd, &state.response);
-                w = fused(
-                    fused(above, response.high, response.low),
-                    2.0 * row.x.max(0.0),
-                    w,
-                );
+                w = fused(fused(above, response.high, response.low), row.reactance, w);
             }
             if let Some([middle, _]) = row.held {
                 w = F32::splat(simd, middle[0]);

@@ -50,14 +50,14 @@ impl Rounds {
         dispatch!(simd => {
             let flows = product.as_chunks::<2>().0;
             for ((member, own), [p, q]) in mesh.members.iter().zip(&mut *losses).zip(flows) {
-                let (row, state) = (&scene.rows[member.row], &mut self.rows[member.row]);
+                let (row, state) = (&scene.rows[member.row], &mut self.flows[member.row]);
                 let last = Span::load(simd, own);
                 let p = ranged(simd, p).plus(last, 0.5 * row.r);
                 let q = ranged(simd, q).plus(last, 0.5 * row.x);
                 let slack = (p.size() + q.size()) * row.slack;
                 let (p, q) = (p.widened(slack), q.widened(slack));
                 let (fixed, line) = (&scene.fixed[member.row], &lines.rows[member.row]);
-                let w = Span::load(simd, &state.w);
+                let w = Span::load(simd, &self.rows[member.row].w);
                 let found = loss((row, fixed, line), [p, q, q], w, has_errors);
                 // The map clips each L, so a bound from below may not pass the rating.
                 let least = found.low.min(row.most_current.powi(2) * (1.0 - row.slack));
@@ -97,7 +97,7 @@ impl Rounds {
         dispatch!(simd => {
             let pairs = powers.as_chunks_mut::<2>().0;
             for (index, member) in mesh.members.iter().enumerate() {
-                let (row, state) = (&scene.rows[member.row], &self.rows[member.row]);
+                let (row, state) = (&scene.rows[member.row], &self.flows[member.row]);
                 let own = Span::load(simd, &state.curves);
                 pairs[index] = state.sent;
                 match for_steps {
@@ -149,9 +149,9 @@ impl Rounds {
         dispatch!(simd => {
             let top = Span::load(simd, scene.top);
             for (member, y) in mesh.members.iter().zip(&self.meshed.product) {
-                let state = &mut self.rows[member.row];
+                let state = &self.rows[member.row];
                 let u = swapped(top + Span::load(simd, &state.step)).loosened(-3.0 * UNIT);
-                (u + Span::load(simd, y)).loosened(-3.0 * UNIT).store(&mut state.met);
+                (u + Span::load(simd, y)).loosened(-3.0 * UNIT).store(&mut self.met[member.row]);
             }
         });
     }

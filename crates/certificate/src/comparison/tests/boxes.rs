@@ -2,13 +2,14 @@
 
 use super::super::inputs::{SLICES, Slice};
 use super::super::plan::pulled;
+use super::super::rounds::{ABREAST, compare, measure, narrow};
 use super::super::span::Spans;
 use super::super::tree::Row;
 use super::super::{Prover, Scene};
 use super::*;
 
 /// One point's, at one end of a slice. Lists are by row.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct Found {
     w: Vec<[f64; 2]>,
     /// The ranges of P and Q under errors, without their discs.
@@ -30,34 +31,41 @@ fn enclose(case: &Case, slice: Slice, rounds: usize, has_errors: bool) -> Option
         given,
         inputs,
         columns,
+        fitter,
         lines,
-        rounds: own,
+        rounds: batches,
         ..
     } = &mut prover;
     let tile = inputs.tile(case.day.band, &[slice]);
     let mut all = vec![<[Found; 2]>::default(); slice.points.len()];
     for block in &tree.blocks {
         let scene = Scene::new(tree, given, block, &tile.top);
-        lines.fit(scene, inputs, &tile, columns);
-        for (point, ends) in tile.points.iter().zip(&mut all) {
-            inputs.gather(block, block.certain() + block.sites, point, columns);
-            own.begin(scene, lines, columns, has_errors);
-            let mut sent = Default::default();
-            for _ in 0..rounds {
-                sent = own.compare(scene, lines, has_errors);
-                own.narrow(scene, has_errors);
+        fitter.fit(scene, (inputs, &tile), columns, lines);
+        for (points, ends) in tile.points.chunks(ABREAST).zip(all.chunks_mut(ABREAST)) {
+            let batches = &mut batches[..points.len()];
+            for (point, own) in points.iter().zip(&mut *batches) {
+                inputs.gather(block, block.certain() + block.sites, point, columns);
+                own.begin(scene, lines, columns, has_errors);
             }
-            own.measure(scene, lines);
-            for (found, lane) in ends.iter_mut().zip([0, SLICES]) {
-                own.is_sound()[lane].then_some(())?;
-                let at = |range: &Spans| range.map(|it| f64::from(it.0[lane]));
-                for (fixed, state) in scene.fixed.iter().zip(&own.rows) {
-                    found.w.push(at(&state.w));
-                    found.sent.push(state.sent.each_ref().map(at));
-                    found.radii.push(fixed.radius.into());
-                }
-                for (side, sum) in found.arriving.iter_mut().enumerate() {
-                    *sum += Complex::new(at(&sent[0])[side], at(&sent[1])[side]);
+            for _ in 0..rounds {
+                compare(batches, scene, lines, has_errors);
+                narrow(batches, scene, has_errors);
+            }
+            let sent = Vec::from_iter(batches.iter().map(|it| it.sent));
+            measure(batches, scene, lines);
+            for ((own, sent), ends) in batches.iter().zip(sent).zip(ends) {
+                for (found, lane) in ends.iter_mut().zip([0, SLICES]) {
+                    own.is_sound()[lane].then_some(())?;
+                    let at = |range: &Spans| range.map(|it| f64::from(it.0[lane]));
+                    for ((fixed, state), flows) in scene.fixed.iter().zip(&own.rows).zip(&own.flows)
+                    {
+                        found.w.push(at(&state.w));
+                        found.sent.push(flows.sent.each_ref().map(at));
+                        found.radii.push(fixed.radius.into());
+                    }
+                    for (side, sum) in found.arriving.iter_mut().enumerate() {
+                        *sum += Complex::new(at(&sent[0])[side], at(&sent[1])[side]);
+                    }
                 }
             }
         }
@@ -181,4 +189,17 @@ fn under_errors_each_voltage_and_current_is_within_the_blend_of_the_boxes() {
 #[test]
 fn with_no_error_the_exchange_is_too() {
     check_all(false);
+}
+
+#[test]
+fn a_points_boxes_have_the_same_bits_whichever_goes_beside_it() {
+    let (points, mut compared) = (Vec::from_iter((0..WITNESSES).map(|it| pulled(it, 0.0))), 0);
+    for (case, has_errors) in cases(true).zip([true, false].into_iter().cycle()) {
+        let boxes = |own| enclose(&case, Slice::all(1, &points, own).next()?, 3, has_errors);
+        let alone = points.chunks(1).map(|it| boxes(it)?.pop());
+        let (alone, abreast): (Option<Vec<_>>, _) = (alone.collect(), boxes(&points));
+        compared += usize::from(abreast.is_some());
+        assert!(alone == abreast, "seed {}", case.seed);
+    }
+    assert!(compared > 100, "only {compared} had boxes");
 }
