@@ -12,6 +12,9 @@ const FREE_CURVE_MVA: f64 = 5e-4;
 const FAR: f64 = 4.0;
 /// A curve moves the losses too.
 const WITH_LOSSES: f64 = 1.1;
+/// A flow that only says which knees are in reach stops at this step in voltage, and is then well within this of the truth.
+const ROUGH_STEP: f64 = 5e-6;
+const ROUGH_ERROR: f64 = 2e-5;
 /// The taps are judged to within the drop that those 1 kVA cause.
 const FREE_TRADE_MVA: f64 = 1e-3;
 /// The taps are judged in this many directions of forecast error, which leave out 0.5% of it.
@@ -189,17 +192,17 @@ impl Day {
         let [least, most] = [(0, &figures.p_min), (1, &figures.p_max)].map(|(end, powers)| {
             let devices = self.devices.iter().zip(powers);
             let output = |(it, &p): (&Flexible, _)| Complex::new(p, [it.q_min, it.q_max][end]);
-            self.solve(
-                figures,
-                &Vec::from_iter(devices.map(output)),
-                self.band[end],
-            )
+            Vec::from_iter(devices.map(output))
         });
+        let cases = [(&least[..], low), (&most[..], high)];
+        let (exchanges, voltages) = self.solve_cases(figures, &cases, ROUGH_STEP);
         let bend = |response: &Response| {
             let bus = &self.network.buses[response.bus];
-            let at = |flow: &(Complex, Vec<Complex>)| flow.1[response.bus].norm();
-            let from = least.as_ref().map_or(0.0, at).max(bus.v_min);
-            let to = most.as_ref().map_or(f64::MAX, at).min(bus.v_max);
+            let at = |end: usize| {
+                exchanges[end].map(|_| voltages[response.bus].lane(end).norm_sqr().sqrt())
+            };
+            let from = at(0).map_or(0.0, |it| it - ROUGH_ERROR).max(bus.v_min);
+            let to = at(1).map_or(f64::MAX, |it| it + ROUGH_ERROR).min(bus.v_max);
             let [flattest, steepest] = response.slopes([from.min(to), to.max(from)]);
             // It is worst with the knee in the middle.
             (steepest - flattest) * (high - low) / 4.0
@@ -278,4 +281,37 @@ impl Day {
         let gross: f64 = loads.chain(devices).chain(shunts).map(size).sum();
         gross * network.base_mva
     }
+}
+
+#[test]
+fn a_rough_flow_is_within_its_error_and_its_lanes_follow_their_curves_exactly() {
+    use crate::lanes::{C64s, F64s, dispatch};
+    let mut solved = 0;
+    for seed in 0..200 {
+        let area = crate::Area::parse(&crate::testing::curved_area(seed)).unwrap();
+        let day = area
+            .day(&crate::Conditions::new(area.forecast.start, 1))
+            .unwrap();
+        let figures = day.period(0);
+        let most = Vec::from_iter(figures.p_max.iter().map(|&it| Complex::from(it)));
+        let cases = [(&figures.plan[..], day.band[0]), (&most[..], day.band[1])];
+        let (_, rough) = day.solve_cases(&figures, &cases, ROUGH_STEP);
+        for (lane, (outputs, voltage)) in cases.into_iter().enumerate() {
+            let Some((_, exact)) = day.solve(&figures, outputs, voltage) else {
+                continue;
+            };
+            solved += 1;
+            for response in &figures.responses {
+                let own = rough[response.bus].lane(lane).norm();
+                assert!(
+                    (own - exact[response.bus].norm()).abs() < ROUGH_ERROR,
+                    "seed {seed}"
+                );
+                let lanes: C64s =
+                    dispatch!(simd => response.in_lanes(F64s::splat(own).load(simd)).into());
+                assert_eq!(lanes.lane(lane), response.at(own), "seed {seed}");
+            }
+        }
+    }
+    assert!(solved > 300, "{solved}");
 }

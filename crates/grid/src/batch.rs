@@ -151,6 +151,22 @@ impl Day {
         figures: &Period,
         cases: &[(&[Complex], f64)],
     ) -> Vec<Option<(Flow, Excess)>> {
+        let (exchanges, voltages) = self.solve_cases(figures, cases, PowerFlow::TOLERANCE);
+        let worst = self.flow.worst_limits(&voltages);
+        let flow = |lane: usize| {
+            let own = voltages.iter().map(|it| it.lane(lane));
+            Some(((exchanges[lane]?, own.collect()), worst[lane]))
+        };
+        (0..cases.len()).map(flow).collect()
+    }
+
+    /// The same cases' exchanges and voltages in lanes, to within a last step of `tolerance`.
+    pub fn solve_cases(
+        &self,
+        figures: &Period,
+        cases: &[(&[Complex], f64)],
+        tolerance: f64,
+    ) -> ([Option<Complex>; F64s::LANES], Vec<C64s>) {
         // Spare lanes repeat a case, so they take no extra rounds.
         let lanes: [_; F64s::LANES] = from_fn(|lane| cases[lane % cases.len()]);
         let mut injections = Vec::from_iter(figures.fixed.iter().map(|&it| C64s::splat(it)));
@@ -165,15 +181,10 @@ impl Day {
             (&injections, [&figures.responses[..]; F64s::LANES]),
             F64s(lanes.map(|it| it.1)),
             &mut voltages,
-            PowerFlow::TOLERANCE,
+            tolerance,
             &mut Vec::new(),
         );
-        let worst = self.flow.worst_limits(&voltages);
-        let flow = |lane: usize| {
-            let own = voltages.iter().map(|it| it.lane(lane));
-            Some(((exchanges[lane]?, own.collect()), worst[lane]))
-        };
-        (0..cases.len()).map(flow).collect()
+        (exchanges, voltages)
     }
 
     /// The flows of up to eight periods' plans, to within a last step of `tolerance`. One with no solution gets a cold start.

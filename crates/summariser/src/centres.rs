@@ -246,12 +246,22 @@ pub fn flows(
     figures: &Period,
     witness: &Witness,
 ) -> Option<[(Complex, Vec<Complex>); 2]> {
-    let [low, high] = [0, 1].map(|end| {
-        let outputs = witness.ends[end % witness.ends.len()].outputs.iter();
-        let outputs: Vec<_> = outputs
-            .map(|&[p, q]| Complex::new(p.into(), q.into()))
-            .collect();
-        flow(day, figures, &outputs, day.band[end])
-    });
+    let [low, high] =
+        [0, 1].map(|end| flow(day, figures, &outputs_at(witness, end), day.band[end]));
     Some([low?, high?])
+}
+
+/// About what a witness's exchange gains from the low end of the band to the high, in MVA.
+pub fn swing(day: &Day, figures: &Period, witness: &Witness) -> Option<Complex> {
+    /// The last step in voltage.
+    const ROUGH: f64 = 1e-6;
+    let outputs = [0, 1].map(|end| outputs_at(witness, end));
+    let cases = [0, 1].map(|end| (&outputs[end][..], day.band[end]));
+    let (exchanges, _) = day.solve_cases(figures, &cases, ROUGH);
+    Some((exchanges[1]? - exchanges[0]?) * day.network.base_mva)
+}
+
+fn outputs_at(witness: &Witness, end: usize) -> Vec<Complex> {
+    let outputs = witness.ends[end % witness.ends.len()].outputs.iter();
+    Vec::from_iter(outputs.map(|&[p, q]| Complex::new(p.into(), q.into())))
 }

@@ -1,7 +1,7 @@
 //! The power flow where injections follow their voltages.
 
 use super::{MOST_ROUNDS, PowerFlow, currents};
-use crate::lanes::{C64s, F64s, dispatch};
+use crate::lanes::{C64, C64s, F64, F64s, Simd, dispatch, prelude::*};
 use crate::{Complex, Response};
 
 const LANES: usize = C64s::LANES;
@@ -82,17 +82,20 @@ impl PowerFlow {
 struct Sensors<'a> {
     steady: &'a [C64s],
     responses: [&'a [Response]; LANES],
-    sensed: Vec<[f64; LANES]>,
+    sensed: Vec<F64s>,
     injections: Vec<C64s>,
 }
 
 impl<'a> Sensors<'a> {
     fn new(steady: &'a [C64s], responses: [&'a [Response]; LANES], voltages: &[C64s]) -> Self {
-        let sensed = responses[0].iter().map(|it| sizes(&voltages[it.bus]));
+        let mut sensed = Vec::with_capacity(responses[0].len());
+        dispatch!(simd => for response in responses[0] {
+            sensed.push(size(voltages[response.bus].load(simd)).into());
+        });
         Self {
             steady,
             responses,
-            sensed: sensed.collect(),
+            sensed,
             injections: Vec::new(),
         }
     }
@@ -104,10 +107,18 @@ impl<'a> Sensors<'a> {
         if self.injections.is_empty() {
             self.injections = self.steady.to_vec();
         }
+        let first = self.responses[0];
+        if self.responses.iter().all(|it| std::ptr::eq(*it, first)) {
+            dispatch!(simd => for (response, sensed) in first.iter().zip(&self.sensed) {
+                let own = response.in_lanes(sensed.load(simd));
+                self.injections[response.bus].store(self.steady[response.bus].load(simd) + own);
+            });
+            return &self.injections;
+        }
         for (place, sensed) in self.sensed.iter().enumerate() {
             for (lane, responses) in self.responses.iter().enumerate() {
                 let response = &responses[place];
-                let whole = self.steady[response.bus].lane(lane) + response.at(sensed[lane]);
+                let whole = self.steady[response.bus].lane(lane) + response.at(sensed.0[lane]);
                 self.injections[response.bus].set_lane(lane, whole);
             }
         }
@@ -116,17 +127,20 @@ impl<'a> Sensors<'a> {
 
     /// Returns each lane's greatest lag before that.
     fn follow(&mut self, voltages: &[C64s]) -> [f64; LANES] {
-        let mut lags = [0.0; LANES];
-        for (response, sensed) in self.responses[0].iter().zip(&mut self.sensed) {
-            for (lane, size) in sizes(&voltages[response.bus]).into_iter().enumerate() {
-                lags[lane] = (size - sensed[lane]).abs().max(lags[lane]);
-                sensed[lane] += response.pace() * (size - sensed[lane]);
+        dispatch!(simd => {
+            let mut lags = F64::splat(simd, 0.0);
+            for (response, sensed) in self.responses[0].iter().zip(&mut self.sensed) {
+                let lag = size(voltages[response.bus].load(simd)) - sensed.load(simd);
+                lags = lag.abs().simd_gt(lags).select(lag.abs(), lags);
+                sensed.accumulate(lag * response.pace());
             }
-        }
-        lags
+            F64s::from(lags).0
+        })
     }
 }
 
-fn sizes(voltages: &C64s) -> [f64; LANES] {
-    std::array::from_fn(|lane| voltages.lane(lane).norm_sqr().sqrt())
+/// With the bits of a single voltage's.
+#[inline(always)]
+fn size<S: Simd>(voltage: C64<S>) -> F64<S> {
+    (voltage.re * voltage.re + voltage.im * voltage.im).sqrt()
 }

@@ -160,8 +160,8 @@ impl Walker<'_> {
         let width = sketch.area() / span.norm();
         let swings = || {
             let centre = &run.centres[scribe.stage.period()];
-            let ends = centres::flows(run.day, figures, &centre.witness);
-            ends.is_some_and(|[low, high]| (high.0 - low.0).im.abs() > WIDE_SWING * width)
+            let swing = centres::swing(run.day, figures, &centre.witness);
+            swing.is_some_and(|it| it.im.abs() > WIDE_SWING * width)
         };
         width < THIN * span.re.abs() && swings()
     }
