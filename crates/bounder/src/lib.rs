@@ -37,7 +37,7 @@ use polygon::{Curve, Side};
 use problem::Problem;
 
 use ceilings::totals::Rooted;
-use search::care::{Care, Progress, Strain};
+use search::care::{Care, Progress, Strain, is_pressing};
 use search::refine::Refiner;
 use search::{Search, aims};
 
@@ -63,6 +63,8 @@ pub struct Bounder<'a> {
     day: &'a Day,
     lines: Arc<Lines>,
     care: Care,
+    /// Whether the careful pass runs only where it [is pressing](is_pressing).
+    is_hasty: bool,
 
     /// Every instruction set gets the same bits, so that `check` finds a summary's bound again at once.
     level: Level,
@@ -109,6 +111,14 @@ impl<'a> Bounder<'a> {
         Self::with_care(day, LATERAL_SHARE, Care::Usual)
     }
 
+    /// One for a summary that a gate waits for. No scheduler reads its bound, so that only has to keep the error moderate.
+    pub fn hasty(day: &'a Day) -> Result<Self, Unproven> {
+        Ok(Self {
+            is_hasty: true,
+            ..Self::new(day)?
+        })
+    }
+
     /// One whose careful pass starts sooner and goes on longer, as it did up to 0.3.0.
     pub fn patient(day: &'a Day) -> Result<Self, Unproven> {
         Self::with_laterals(day, LATERAL_SHARE)
@@ -133,6 +143,7 @@ impl<'a> Bounder<'a> {
             day,
             lines: LAST.or_build((digest, responses.clone(), share, care), build)?,
             care,
+            is_hasty: false,
             level: level(),
             rooted: OnceLock::new(),
             searches: Spares(Mutex::default()),
@@ -211,11 +222,15 @@ impl<'a> Bounder<'a> {
             true => outline,
             false => Polygon(offered.0.iter().map(|corner| corner / base).collect()),
         };
+        let is_wanted = |hull: &Polygon| !self.is_hasty || is_pressing(slack, hull, &outline);
         for pass in 0..if is_wide {
             2
         } else {
             usize::from(is_loose && is_careful)
         } {
+            if !is_wanted(&hull) {
+                break;
+            }
             let mut aims = aims::widest(hints, &outline.0, &hull);
             // Far from any hint, the other end of the band may be the one that binds.
             let is_far = self.care == Care::Patient || aims::any_is_far(&aims, hints);
@@ -227,7 +242,7 @@ impl<'a> Bounder<'a> {
             let mut progress = Progress::new(self.care, strain, &hull, &outline);
             self.refine(problem, &aims, |curves| {
                 hull = polygon::cut(hull.clone(), curves);
-                progress.goes_on(curves, &hull)
+                progress.goes_on(curves, &hull) && is_wanted(&hull)
             });
         }
         for pass in (0..=usize::from(is_wide)).filter(|_| !disputed.is_empty()) {

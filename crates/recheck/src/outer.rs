@@ -51,12 +51,15 @@ impl fmt::Display for Outer {
 pub fn check_outer(day: &Day, summary: &Summary, evidence: &Evidence) -> Result<Outer, Rejected> {
     let record = Record::new(day, summary, evidence)?;
     let day = record.day();
-    let (Ok(usual), Some(errors)) = (Bounder::new(day), record.errors_mva()) else {
+    let (Ok(hasty), Ok(usual), Some(errors)) =
+        (Bounder::hasty(day), Bounder::new(day), record.errors_mva())
+    else {
         return Ok(Outer::Unknown);
     };
     let bounders = Bounders {
         day,
         uncut: &day.uncut(),
+        hasty,
         usual,
         patient: OnceLock::new(),
         in_full: OnceLock::new(),
@@ -105,6 +108,7 @@ type Way<'a> = &'a dyn Fn(&[Complex]) -> Option<Polygon>;
 struct Bounders<'a> {
     day: &'a Day,
     uncut: &'a Day,
+    hasty: Bounder<'a>,
     usual: Bounder<'a>,
     patient: OnceLock<Option<Bounder<'a>>>,
     in_full: OnceLock<Option<Bounder<'a>>>,
@@ -135,12 +139,13 @@ impl Bounders<'_> {
                 .enclose(period, curbed, (hints, offered), tolerance, aims)
                 .1
         };
-        let ways: [Way; 3] = [
+        let ways: [Way; 4] = [
+            &|_| Some(aimed(&self.usual, noisy, &[])),
             &|_| Some(aimed(patient()?, noisy, &[])),
             &|aims| Some(aimed(patient()?, exact, aims)),
             &|aims| Some(aimed(in_full()?, exact, aims)),
         ];
-        let mut hull = aimed(&self.usual, noisy, &[]);
+        let mut hull = aimed(&self.hasty, noisy, &[]);
         for way in ways {
             let aims = Vec::from_iter(disputed(claimed, &hull).into_iter().map(|it| it.0));
             if aims.is_empty() {

@@ -1,7 +1,7 @@
 //! One more try for a day that was refused, with sharper and far slower bounds. Its work is limited.
 
 use certificate::physics::budget;
-use certificate::{Certified, Spool, check_within};
+use certificate::{Certified, Checker, Spool, check_within};
 use grid::Day;
 
 use crate::progress::Meter;
@@ -26,7 +26,7 @@ impl<'a> Run<'a> {
     }
 
     fn last_resort(day: &'a Day, spool: Spool, meter: &Meter<'a>) -> Result<Self, Error> {
-        let checker = bounder::checker(day)?.spooling_to(spool);
+        let checker = Checker::new(day, meter.bounder(day)?)?.spooling_to(spool);
         Self::start(
             checker.appealing(Some(budget(day))),
             meter.again().into(),

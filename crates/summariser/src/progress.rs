@@ -4,6 +4,10 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
+use bounder::Bounder;
+use certificate::Rejected;
+use grid::Day;
+
 use crate::{Cause, Error};
 
 /// Hears from every worker thread, several times a period. It may sleep, or end the work.
@@ -12,6 +16,11 @@ pub trait Progress: Sync {
 
     /// Asked before each period, by a thread with much left to do. Each yes starts another.
     fn has_spare_core(&self) -> bool {
+        false
+    }
+
+    /// Whether a gate waits for the summary. Its sets are the same then, but its outer bound is [looser](Bounder::hasty).
+    fn is_awaited(&self) -> bool {
         false
     }
 
@@ -106,6 +115,14 @@ impl<'a> Meter<'a> {
             return Err(Error::Cancelled);
         }
         Ok(())
+    }
+
+    /// One that takes as much care as the caller has time for.
+    pub fn bounder<'d>(&self, day: &'d Day) -> Result<Bounder<'d>, Rejected> {
+        Ok(match self.progress.is_awaited() {
+            true => Bounder::hasty(day),
+            false => Bounder::new(day),
+        }?)
     }
 
     pub fn has_spare_core(&self) -> bool {

@@ -2,8 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use bounder::Bounder;
-use certificate::{Certified, Checker, Frame, Rejected, Role, Spool};
+use certificate::{Certified, Checker, Frame, Role, Spool};
 use grid::Day;
 
 use crate::across::{Across, Traced};
@@ -62,9 +61,9 @@ impl<'a> Run<'a> {
         progress: &'a dyn Progress,
         warm: &mut WarmStart,
     ) -> Result<Self, Error> {
-        let bounder = Bounder::new(day).map_err(Rejected::from)?;
-        let checker = Checker::after(day, bounder, &mut warm.plans)?.spooling_to(spool.clone());
         let meter = Arc::new(Meter::new(progress, day.periods));
+        let checker = Checker::after(day, meter.bounder(day)?, &mut warm.plans)?;
+        let checker = checker.spooling_to(spool.clone());
         let last = warm.refusal.as_ref();
         if let Some(refusal) = last.and_then(|it| it.of(day, checker.most_nudge_mva())) {
             return Err(refusal);
@@ -157,7 +156,8 @@ impl<'a> Run<'a> {
         if !firm::could_mend(refused, &refusal) {
             return Err(refusal);
         }
-        let checker = bounder::checker(refused.day())?.spooling_to(refused.spool().clone());
+        let day = refused.day();
+        let checker = Checker::new(day, meter.bounder(day)?)?.spooling_to(refused.spool().clone());
         let mut checker = checker.appealing(refused.model().budget());
         let mut model = Model::new(&checker);
         firm::hold_all(&mut checker, &mut model);

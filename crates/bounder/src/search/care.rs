@@ -30,6 +30,17 @@ const SETTLED_GRID: f64 = 0.75;
 const WIDE_GAP: f64 = 0.04;
 const WIDE_STAGES: usize = 5;
 
+/// A hasty bound is content with this gap. It is two thirds of the error at which the console raises an alarm.
+const LARGE_GAP: f64 = 0.1;
+/// Ceilings that cost less than this leave the pass little to win. A large gap is then the set's own, as near a knee.
+const LARGE_SLACK: f64 = 0.04;
+
+/// Whether the pass is worth its time even in haste. `slack` is as for [`Care::starts`].
+pub fn is_pressing(slack: f64, hull: &Polygon, outline: &Polygon) -> bool {
+    let diameter = hull.diameter();
+    slack > LARGE_SLACK * diameter && gap(hull, outline).0 > LARGE_GAP * diameter
+}
+
 /// How readily the careful pass runs. It takes several times as long as the first.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Care {

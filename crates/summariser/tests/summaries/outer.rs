@@ -1,8 +1,12 @@
 //! The outer bound of generated areas: it holds the certified set, and stays close to it.
 
+use std::ops::ControlFlow;
+
 use certificate::outer::bounds_cover;
-use flexgate_summariser::{Settings, WarmStart, summarise};
+use flexgate_summariser::{Progress, Settings, WarmStart, summarise};
+use grid::testing::curved_area;
 use grid::{Area, Complex, Conditions};
+use summary::Summary;
 use synthetic::{AreaKind, AreaSpec};
 
 use crate::feeder;
@@ -62,6 +66,67 @@ fn heavy_losses_leave_it_close_to_the_certified_set() {
         let share = filled_share(kind);
         assert!(share > floor, "{kind:?}: {share}");
     }
+}
+
+struct Awaited;
+
+impl Progress for Awaited {
+    fn step(&self, _: usize, _: usize) -> ControlFlow<()> {
+        ControlFlow::Continue(())
+    }
+
+    fn is_awaited(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn an_awaited_summary_has_the_same_sets_and_a_looser_bound_that_is_confirmed_too() {
+    let kinds = [
+        AreaKind::WeakFeeders,
+        AreaKind::LongLv,
+        AreaKind::CityMesh,
+        AreaKind::WideBand,
+    ];
+    let strained = kinds.map(|kind| AreaSpec::of_kind(kind, 1, 500).files(4));
+    let mut looser = 0;
+    for (index, files) in strained
+        .into_iter()
+        .chain((0..6).map(curved_area))
+        .enumerate()
+    {
+        let area = Area::parse(&files).unwrap();
+        let day = area.day(&Conditions::new(area.forecast.start, 2)).unwrap();
+        let made = |progress| {
+            summarise(
+                &day,
+                &Settings::default(),
+                &mut WarmStart::default(),
+                progress,
+            )
+        };
+        let (Ok(careful), awaited) = (made(&()), made(&Awaited)) else {
+            continue;
+        };
+        let (awaited, evidence) = awaited.unwrap().into_parts();
+        check(&day, awaited.clone(), evidence).unwrap();
+        let sets = |summary: &Summary| {
+            let facets = summary.periods.iter().map(|it| it.facets.clone());
+            (Vec::from_iter(facets), summary.links.clone())
+        };
+        assert!(sets(&awaited) == sets(careful.summary()), "area {index}");
+        for (own, careful) in awaited.periods.iter().zip(&careful.summary().periods) {
+            let [outer, tight] = [own, careful].map(|it| it.outer.slice(&[], 0.0));
+            looser += usize::from(outer.area() > 1.01 * tight.area());
+            // The console raises an alarm there.
+            let is_large = |period: &summary::Period| period.error_mva > 0.15 * outer.diameter();
+            assert!(
+                index >= kinds.len() || !is_large(own) || is_large(careful),
+                "area {index}"
+            );
+        }
+    }
+    assert!(looser >= kinds.len(), "{looser}");
 }
 
 /// A battery of 2 MW at the interface, and how much further it takes `outer` towards export in each period.

@@ -208,6 +208,10 @@ impl summariser::Progress for Pace<'_> {
         }
     }
 
+    fn is_awaited(&self) -> bool {
+        true
+    }
+
     fn proves(&self, cause: Cause) {
         lock(&self.causes).push(cause);
     }
