@@ -34,7 +34,7 @@ use summary::{Encoded, Summary};
 
 pub use checker::{
     Checker, Draft, FREE_NUDGE_MVA, KnownPlans, Planned, ProvenPeriod, ProvenTriangulation,
-    Receipt, Stage, least_use,
+    Receipt, Stage, least_use, period_inputs,
 };
 pub use claim::{Claim, Reach, Ways, swing_left_by_chargers};
 pub use decoder::Decoder;

@@ -10,12 +10,15 @@ use crate::{Ways, swing_left_by_chargers};
 const STEP_MVA: f64 = 1.0 / 4096.0;
 
 /// `None` for an area that states no error, and has no such curve or swing.
-pub(super) fn miss(day: &Day, proven: &ProvenTriangulation) -> Option<Miss> {
-    let (error, bend) = (day.forecast_error, day.band_bend(&proven.figures));
+pub(super) fn miss(
+    day: &Day,
+    proven: &ProvenTriangulation,
+    bend: Option<[f64; 2]>,
+) -> Option<Miss> {
     let swing = Some(swing_left_by_chargers(day, &proven.figures)).filter(|it| *it > 0.0);
     let [p, q] = bend.unwrap_or_default();
     let bend = swing.map(|it| [p + it, q]).or(bend);
-    let misses = match error == Default::default() {
+    let misses = match day.forecast_error == Default::default() {
         true => bend.map(|_| Ways::default())?,
         false => proven.misses,
     };

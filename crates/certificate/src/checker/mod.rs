@@ -73,6 +73,8 @@ pub struct Checker<'a> {
     band_rooms: Vec<OnceLock<[[f64; 2]; 2]>>,
     /// For each period, a hash of all that its proof depends on.
     inputs: Vec<Digest>,
+    /// Each period's [`Day::band_bend`], with its plants free and held firm. A coarse summary leaves those to the full one.
+    bends: Vec<[OnceLock<Option<[f64; 2]>>; 2]>,
     /// For each period, whether its plants are held firm.
     firm: Vec<bool>,
     spool: Spool,
@@ -82,6 +84,19 @@ impl ProvenPeriod {
     pub fn frame(&self) -> &Frame {
         &self.frame
     }
+
+    /// As in [`period_inputs`].
+    pub fn inputs(&self) -> Digest {
+        self.inputs
+    }
+}
+
+/// For each period, a hash of all that its proof depends on.
+pub fn period_inputs(day: &Day) -> Vec<Digest> {
+    let efficiencies = day.stores.iter().flat_map(|it| it.efficiency.to_le_bytes());
+    let efficiencies = Digest::of(&Vec::from_iter(efficiencies));
+    let input = |figures| Digest::of([efficiencies.0, figures].as_flattened());
+    day.period_digests().into_iter().map(input).collect()
 }
 
 impl<'a> Checker<'a> {
@@ -95,9 +110,6 @@ impl<'a> Checker<'a> {
         bounder: impl Bounds + 'a,
         known: &mut KnownPlans,
     ) -> Result<Self, Rejected> {
-        let efficiencies = day.stores.iter().flat_map(|it| it.efficiency.to_le_bytes());
-        let efficiencies = Digest::of(&Vec::from_iter(efficiencies));
-        let input = |figures| Digest::of([efficiencies.0, figures].as_flattened());
         Ok(Self {
             day,
             uncut: day.uncut(),
@@ -109,7 +121,8 @@ impl<'a> Checker<'a> {
                 OnceLock::new();
                 day.periods * usize::from(day.may_ever_near_exchange_limit())
             ],
-            inputs: day.period_digests().into_iter().map(input).collect(),
+            inputs: period_inputs(day),
+            bends: vec![Default::default(); day.periods],
             firm: vec![false; day.periods],
             spool: Spool::default(),
         })
@@ -161,7 +174,12 @@ impl<'a> Checker<'a> {
         facets: Vec<Facet>,
     ) -> Result<ProvenPeriod, Rejected> {
         let (cut, nudge_mva) = (self.cut(&proven, &facets), proven.draft.nudge_mva());
-        let (tolerance_mva, miss) = (proven.tolerance_mva(), miss::miss(self.day, &proven));
+        if self.inputs.get(proven.period) != Some(&proven.inputs) {
+            return Err(Rejected::Foreign("triangulation"));
+        }
+        let bend = &self.bends[proven.period][usize::from(proven.is_firm)];
+        let bend = *bend.get_or_init(|| self.day.band_bend(&proven.figures));
+        let (tolerance_mva, miss) = (proven.tolerance_mva(), miss::miss(self.day, &proven, bend));
         let ProvenTriangulation {
             period,
             figures,
@@ -174,9 +192,6 @@ impl<'a> Checker<'a> {
             hinted,
             ..
         } = proven;
-        if self.inputs.get(period) != Some(&inputs) {
-            return Err(Rejected::Foreign("triangulation"));
-        }
         triangulation
             .supports(&facets)
             .map_err(|cause| Rejected::period(period, cause))?;

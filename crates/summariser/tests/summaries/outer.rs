@@ -96,7 +96,10 @@ fn an_awaited_summary_has_the_same_sets_and_a_looser_bound_that_is_confirmed_too
         .enumerate()
     {
         let area = Area::parse(&files).unwrap();
-        let day = area.day(&Conditions::new(area.forecast.start, 2)).unwrap();
+        let periods = 1 + usize::from(index < kinds.len());
+        let day = area
+            .day(&Conditions::new(area.forecast.start, periods))
+            .unwrap();
         let made = |progress| {
             summarise(
                 &day,
