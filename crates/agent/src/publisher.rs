@@ -239,7 +239,7 @@ impl<S: Site> Work<'_, S> {
     /// Returns only if there is no summary, with the cause.
     async fn summarise(&self, study: &Study<S::Day>) -> Result<String, Error> {
         let (sender, coarse) = oneshot::channel();
-        let sender = self.agent.coarse.then_some(sender);
+        let sender = (self.agent.coarse && !self.is_too_late()).then_some(sender);
         let confined = self.task.limits.map(|it| study.day.within(it));
         let day = confined.as_ref().unwrap_or(&study.day);
         let mut full = pin!(maybe_done(self.agent.site.summarise(day, sender)));
@@ -294,6 +294,13 @@ impl<S: Site> Work<'_, S> {
         })
     }
 
+    /// Whether no summary is of use to this cycle's gate. One that comes after it still confirms the ties, and a
+    /// neighbour's outputs may wait for that.
+    fn is_too_late(&self) -> bool {
+        let view = self.agent.view();
+        view.cycle.closed_at.is_some() && !view.has_tie_to_confirm()
+    }
+
     /// After a switch there is nothing left to withdraw, and the reason on record should stand.
     fn may_be_current(&self) -> bool {
         let status = self.agent.view().status;
@@ -339,9 +346,7 @@ impl<S: Site> Work<'_, S> {
         // If this summary goes stale, the area must not fall back on an exchange from before it.
         self.agent.declare_for(&study.day, &proof.summary).await?;
         // A proof must be kept once it may have been sent, so none is saved that can't be.
-        // But one that comes too late still confirms the ties, and a neighbour's outputs may wait for that.
-        let view = self.agent.view();
-        if view.cycle.closed_at.is_some() && !view.has_tie_to_confirm() {
+        if self.is_too_late() {
             return pending().await;
         }
         let mut submission = Submission {

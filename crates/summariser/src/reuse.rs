@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::iter::repeat;
 use std::sync::Arc;
 
-use certificate::{Checker, Frame, KnownPlans, ProvenPeriod};
+use certificate::{Checker, Frame, KnownPlans, ProvenPeriod, period_inputs};
 use grid::{Day, PERIOD};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,18 @@ impl WarmStart {
     pub fn plan(&mut self, day: &Day) -> Vec<[f32; 2]> {
         let plans = self.plans.move_to(day).into_iter();
         Vec::from_iter(plans.map(|it| [it.exchange.re as f32, it.exchange.im as f32]))
+    }
+
+    /// How many of a day's periods it has no proof for. The stores may call for more to be proved again.
+    pub fn new_periods(&self, day: &Day) -> usize {
+        let old = self
+            .periods
+            .iter()
+            .skip(self.shift(day).unwrap_or(usize::MAX));
+        let is_held = |(old, inputs): &(&Option<ProvenPeriod>, Digest)| {
+            old.as_ref().is_some_and(|it| it.inputs() == *inputs)
+        };
+        day.periods - old.zip(period_inputs(day)).filter(is_held).count()
     }
 
     /// The classes for a day. New ones call for a new proof of every period, so the last run's stay while

@@ -48,6 +48,8 @@ const SETTLING: Duration = Duration::from_secs(1);
 const ALLOWED: [Duration; 2] = [Duration::from_secs(1), Duration::from_mins(1)];
 /// How often that is judged again while it runs.
 const LOOK: Duration = Duration::from_millis(200);
+/// What a coarse summary took is believed for this long. An area that makes none for that reason then measures it again.
+const COARSE_COST_LASTS: Duration = Duration::from_hours(1);
 /// How often a summary is made again, for a reading that came meanwhile and is outside it.
 const MOST_AGAIN: usize = 3;
 
@@ -85,6 +87,8 @@ pub struct Solver {
     began: Mutex<[Option<Instant>; 2]>,
     /// What a period took in the last long run.
     per_period: Mutex<Option<Duration>>,
+    /// When the last coarse summary was made, and what it took.
+    coarse_cost: Mutex<Option<(Instant, Duration)>>,
     /// The processor time of a whole day, by the last run that proved most of one.
     pub cost: Mutex<Option<Duration>>,
 }
@@ -119,6 +123,7 @@ impl Solver {
             notebook: Notebook::new(&config.state).into(),
             began: Mutex::default(),
             per_period: Mutex::default(),
+            coarse_cost: Mutex::default(),
             cost: Mutex::default(),
         }
     }
@@ -155,6 +160,9 @@ impl Solver {
             allowed: coarse
                 .as_ref()
                 .map(|_| ALLOWED[usize::from(self.gate_waits)]),
+            coarse_takes: lock(&self.coarse_cost)
+                .filter(|it| it.0.elapsed() < COARSE_COST_LASTS)
+                .map(|it| it.1),
             threads: self.threads,
         };
         *lock(&self.cover) = Some(Cover::new(&case));
@@ -288,10 +296,12 @@ impl Solver {
         lock(&self.notebook).restore(&mut warm);
         let spool = self.packs.spool();
         // A coarse summary has no room beside a store that its plan fills, so it would only be made twice.
-        let is_due = coarse.is_some() && pace.is_late();
+        let is_due = coarse.is_some() && pace.needs_coarse();
         let newest = (lock(&self.cover).as_ref())
             .filter(|it| is_due && it.has_news_for(case))
-            .map(Cover::newest);
+            .map(Cover::newest)
+            // Until a run has begun it counts as long, but a calm cycle's seldom is.
+            .filter(|it| warm.new_periods(&it.day) > SHORT_RUN);
         if let Some(newest) = &newest
             && let Ok(run) = Run::resuming(&newest.day, spool.clone(), pace, &mut warm)
         {
@@ -306,7 +316,7 @@ impl Solver {
         let is_long = full.open_periods() > SHORT_RUN;
         pace.open(full.open_periods());
         coarse.take_if(|_| !is_long);
-        if pace.is_late() {
+        if pace.needs_coarse() {
             self.send_coarse((&run, &spool), [case; 2], pace, &mut coarse);
         }
         let full = std::thread::scope(|scope| {
@@ -315,7 +325,7 @@ impl Solver {
             if coarse.is_some() {
                 scope.spawn(move || {
                     while ended.recv_timeout(LOOK) == Err(RecvTimeoutError::Timeout) {
-                        if pace.is_late() {
+                        if pace.needs_coarse() {
                             return self.send_coarse(run, [case; 2], pace, coarse);
                         }
                     }
@@ -346,6 +356,7 @@ impl Solver {
         let packed = pace.coarsely(|| self.counting_coarse((run, spool), [case, of], pace));
         let packed = packed.and_then(|(coarse, case)| {
             *lock(&self.coarse) = Some(coarse.evidence().clone());
+            *lock(&self.coarse_cost) = Some((Instant::now(), *lock(&pace.on_coarse)));
             self.pack(&coarse, &case)
         });
         match packed {
@@ -414,6 +425,10 @@ impl Solver {
         let count =
             |cause: summariser::Cause| self.proved.get_or_create(&[("cause", cause.name())]).get();
         summariser::Cause::ALL.map(count).iter().sum()
+    }
+
+    pub fn coarse_cost(&self) -> std::sync::MutexGuard<'_, Option<(Instant, Duration)>> {
+        lock(&self.coarse_cost)
     }
 
     /// Makes a run that is started now wait long.

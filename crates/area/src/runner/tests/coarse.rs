@@ -52,6 +52,22 @@ async fn a_gate_that_closes_unannounced_while_it_queues_finds_a_summary() {
     assert_eq!(made, [Quality::Coarse, Quality::Full]);
 }
 
+#[tokio::test]
+async fn a_queued_area_whose_coarse_summary_was_no_quicker_makes_the_full_one_in_its_place() {
+    let (rig, case) = Rig::with_whole_day().await;
+    let mut solver = Solver::new(&rig.station.config, true);
+    solver.board = Board::in_folder(&rig.folder, 1).patient();
+    *solver.coarse_cost() = Some((std::time::Instant::now(), Duration::from_hours(1)));
+    let mut other = solver.board.claim(BUSY);
+    other.work = BUSY;
+    assert!(other.renew(Urgency::FirstSummary));
+    let (solver, (sender, mut coarse)) = (Arc::new(solver), oneshot::channel());
+    let full = solver.summarise(case, None, Some(sender), async {});
+    let full = tokio::time::timeout(Duration::from_mins(2), full).await;
+    full.expect("it has no summary").unwrap();
+    assert!(coarse.try_recv().is_err());
+}
+
 /// The battery must end the day with what it holds, so no summary of that has room for it to hold less.
 #[tokio::test]
 async fn a_reading_that_the_coarse_summary_does_not_cover_gets_another() {
@@ -81,12 +97,43 @@ async fn a_reading_that_the_coarse_summary_does_not_cover_gets_another() {
     assert!(solver.covering(&read).is_some());
     drop(first);
     let coarse = coarse.await.expect("it has no coarse summary");
+    assert!(solver.coarse_cost().is_some_and(|it| !it.1.is_zero()));
     let summary = summary::Summary::decode(&coarse.summary).unwrap();
     let index = archive::PrivateProof::decode("the proof", &coarse.private)
         .unwrap()
         .evidence;
     let evidence = certificate::Evidence::from_bytes(&index, Some(&solver.pages)).unwrap();
     assert!(certificate::covers(&read.day, &summary, &evidence));
+}
+
+#[tokio::test]
+async fn a_reading_that_comes_while_a_short_run_queues_brings_no_coarse_summary() {
+    let (rig, first) = Rig::with_whole_day().await;
+    let setting = Setting {
+        periods: 96,
+        ..setting(0)
+    };
+    let read = async |mwh: &str| {
+        rig.put("charge.csv", &CHARGE.replace("1.2", mwh));
+        rig.station.input(&setting).await.study.unwrap().day
+    };
+    let (case, newer) = (read("1.199").await, read("1.198").await);
+    let mut solver = Solver::new(&rig.station.config, true);
+    solver.board = Board::in_folder(&rig.folder, 1).patient();
+    let solver = Arc::new(solver);
+    solver.summarise(first, None, None, async {}).await.unwrap();
+
+    let [mut verification, mut other] = [(); 2].map(|()| solver.board.claim(BUSY));
+    other.work = BUSY;
+    assert!(verification.renew(Urgency::Verification) && !other.renew(Urgency::FirstSummary));
+    let (sender, coarse) = oneshot::channel();
+    let mut full = std::pin::pin!(solver.summarise(case, None, Some(sender), async {}));
+    assert!(futures::poll!(&mut full).is_pending());
+    assert!(solver.covering(&newer).is_some());
+    drop(verification);
+    assert!(coarse.await.is_err());
+    drop(other);
+    full.await.unwrap();
 }
 
 #[tokio::test]

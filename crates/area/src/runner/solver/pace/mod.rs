@@ -29,6 +29,8 @@ const OUTLIER: u32 = 3;
 const MOST_THREADS: usize = 8;
 /// A full summary with no more periods than this left to prove is too quick to need a coarse one.
 pub const SHORT_RUN: usize = 16;
+/// Nor is one worth making for a full summary that takes at most this many times as long. That then has its turn.
+const NEARLY_AS_QUICK: u32 = 2;
 
 thread_local! {
     /// A summary's threads end with it, and that gives up their places.
@@ -57,6 +59,8 @@ pub struct Outlook {
     pub restless_until: Instant,
     /// How long the full summary may take, if a coarse one is to be made otherwise.
     pub allowed: Option<Duration>,
+    /// What a coarse one took of late, with its set-up.
+    pub coarse_takes: Option<Duration>,
     /// The number of threads, unless it is to take as many as it needs.
     pub threads: Option<usize>,
 }
@@ -73,6 +77,10 @@ pub struct Pace<'a> {
     pub causes: Mutex<Vec<Cause>>,
     /// How many threads share the full summary.
     threads: AtomicUsize,
+    /// The time for which the set-up and the coarse summary have had a core.
+    pub on_coarse: Mutex<Duration>,
+    /// Whether the full summary stands in for it.
+    is_stopgap: AtomicBool,
     is_refining: AtomicBool,
     is_over: AtomicBool,
 }
@@ -93,19 +101,34 @@ impl<'a> Pace<'a> {
             effort: effort.into(),
             causes: Mutex::default(),
             threads: outlook.threads.unwrap_or(1).into(),
+            on_coarse: Mutex::default(),
+            is_stopgap: false.into(),
             is_refining: false.into(),
             is_over: false.into(),
         }
     }
 
     /// Whether the full summary, with its wait for a core, looks like taking longer than is allowed.
-    pub fn is_late(&self) -> bool {
+    fn is_late(&self) -> bool {
         let is_too_slow = |allowed| {
             let ahead = self.place.queue(Urgency::FirstSummary) + self.time_left();
             ahead.max(self.asked.elapsed()) > allowed
         };
         let left = lock(&self.effort).left;
         left > SHORT_RUN && self.outlook.allowed.is_some_and(is_too_slow)
+    }
+
+    /// Whether it is late, and a coarse summary would come much sooner.
+    pub fn needs_coarse(&self) -> bool {
+        if !self.is_late() {
+            return false;
+        }
+        // Its time so far counts too, since one hard period shows in no estimate.
+        let effort = *lock(&self.effort);
+        let takes = effort.time_left().max(effort.worked);
+        let is_quick = (self.outlook.coarse_takes).is_some_and(|it| takes <= NEARLY_AS_QUICK * it);
+        self.is_stopgap.store(is_quick, Relaxed);
+        !is_quick
     }
 
     /// For each of its threads.
@@ -148,8 +171,15 @@ impl<'a> Pace<'a> {
 
     /// Books the time since it resumed. A longer time than a lease was not all spent working.
     fn pause(&self, turn: &mut Turn) {
-        if let Some(resumed) = turn.resumed.take().filter(|_| turn.task != Task::Coarse) {
-            lock(&self.effort).worked += resumed.elapsed().min(LEASE);
+        let Some(resumed) = turn.resumed.take() else {
+            return;
+        };
+        let worked = resumed.elapsed().min(LEASE);
+        if turn.task != Task::Full {
+            *lock(&self.on_coarse) += worked;
+        }
+        if turn.task != Task::Coarse {
+            lock(&self.effort).worked += worked;
         }
     }
 
@@ -184,6 +214,7 @@ impl<'a> Pace<'a> {
             _ if Instant::now() < self.outlook.restless_until => Urgency::Speculation,
             Task::Coarse => Urgency::Stopgap,
             Task::SetUp if self.is_late() => Urgency::Stopgap,
+            _ if self.is_stopgap.load(Relaxed) => Urgency::Stopgap,
             _ if self.is_refining.load(Relaxed) => Urgency::Refinement,
             _ => Urgency::FirstSummary,
         }

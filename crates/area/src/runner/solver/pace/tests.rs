@@ -14,6 +14,7 @@ fn pace(board: Board, time: Duration) -> Pace<'static> {
     let outlook = Outlook {
         restless_until: Instant::now(),
         allowed: None,
+        coarse_takes: None,
         threads: None,
     };
     let effort = Effort::new(time / 100, 96);
@@ -80,6 +81,20 @@ fn a_summary_is_late_by_the_work_ahead_of_it() {
     let _third = other(board, 3 * HOUR);
     pace.open(SHORT_RUN);
     assert!(!pace.is_late());
+}
+
+#[test]
+fn a_late_summary_that_is_nearly_as_quick_as_a_coarse_one_has_its_turn_until_it_proves_slower() {
+    let board = board(1);
+    let mut pace = pace(board, 3 * HOUR);
+    (pace.outlook.allowed, pace.outlook.coarse_takes) = (Some(HOUR), Some(HOUR));
+    assert!(pace.needs_coarse());
+    pace.outlook.coarse_takes = Some(2 * HOUR);
+    assert!(!pace.needs_coarse());
+    pace.await_turn().unwrap();
+    assert!(!has_room(board, Urgency::Stopgap));
+    lock(&pace.effort).worked = 5 * HOUR;
+    assert!(pace.needs_coarse());
 }
 
 #[test]
