@@ -2,8 +2,9 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-/// An area's proofs are for its whole band, and for its middle alone.
-const KEPT: usize = 2;
+/// An area's summaries are for limits that are cut to its enrolment. Its outputs are proved for its whole band, and
+/// for its middle with the errors and without. With one place too few, each is built again in every cycle.
+const KEPT: usize = 4;
 
 /// The values that were used last, each under a key of all that went into it.
 pub struct Last<K, T>(Mutex<Vec<(K, Arc<T>)>>);
@@ -31,4 +32,19 @@ impl<K: PartialEq, T> Last<K, T> {
         all.truncate(KEPT);
         Ok(built)
     }
+}
+
+#[test]
+fn an_areas_models_are_built_once_over_many_cycles() {
+    let (last, mut builds) = (Last::empty(), 0);
+    for _ in 0..3 {
+        for key in ["enrolled", "band", "middle", "middle with no errors"] {
+            let build = || {
+                builds += 1;
+                Ok::<_, ()>(Arc::new(()))
+            };
+            last.or_build(key, build).unwrap();
+        }
+    }
+    assert_eq!(builds, 4);
 }

@@ -128,10 +128,9 @@ pub fn leeways(day: &Day, evidence: &Evidence) -> Vec<f64> {
 /// Or narrower ones on the exchange, with the same devices at the same buses, whatever their ratings.
 fn has_same_limits(one: &Day, other: &Day) -> bool {
     let [own, others] = [one, other].map(|day| day.devices.iter().map(|it| (&it.id, it.bus)));
-    let mut ranges = one.exchange.ranges.iter().zip(&other.exchange.ranges);
     own.eq(others)
         && (one.band, one.forecast_error) == (other.band, other.forecast_error)
-        && ranges.all(|(own, other)| other[0] <= own[0] && own[1] <= other[1])
+        && one.exchange.is_within(&other.exchange)
         && one.covers_surplus >= other.covers_surplus
         && one.network == other.network
 }

@@ -44,6 +44,12 @@ impl ExchangeLimits {
         NORMALS.into_iter().zip([-p_min, p_max, -q_min, q_max])
     }
 
+    /// Whether each exchange that these allow, the `other` ones do too.
+    pub fn is_within(&self, other: &Self) -> bool {
+        let mut ranges = self.ranges.iter().zip(&other.ranges);
+        ranges.all(|(own, other)| other[0] <= own[0] && own[1] <= other[1])
+    }
+
     /// Each finite limit as `normal · exchange <= bound`.
     pub fn sides(&self) -> impl Iterator<Item = (Complex, f64)> + use<> {
         self.all_sides().filter(|side| side.1.is_finite())

@@ -237,8 +237,8 @@ impl Day {
 }
 
 impl StoredDay {
-    /// `None` if `day` differs in more than what its stores hold and may hold. Otherwise, whether it
-    /// differs in that. This takes far less than to read the day.
+    /// `None` if `day` differs in more than what its stores hold and may hold, and in wider limits on its
+    /// exchange. Otherwise, whether it differs at all. This takes far less than to read the day.
     pub fn differs_in_energy(&self, day: &Day) -> Option<bool> {
         let is_of_energy = |name: &str| {
             matches!(
@@ -246,11 +246,12 @@ impl StoredDay {
                 "store.energy" | "store.held" | "store.least" | "store.least_at_end" | "store.most"
             )
         };
-        let names = Columns::unpack(&self.0)?.differences(day.columns());
-        names
-            .iter()
-            .all(|it| is_of_energy(it))
-            .then_some(!names.is_empty())
+        let (mut own, mut others) = (Columns::unpack(&self.0)?, day.columns());
+        let limits = ExchangeLimits::take(&mut own, "exchange")?.pop()?;
+        ExchangeLimits::take(&mut others[0], "exchange")?;
+        let names = own.differences(others);
+        (limits.is_within(&day.exchange) && names.iter().all(|it| is_of_energy(it)))
+            .then_some(!names.is_empty() || limits != day.exchange)
     }
 
     pub fn day(&self) -> Result<Day> {
@@ -443,6 +444,19 @@ mod tests {
                 format!("{day:?}")
             );
         }
+    }
+
+    /// An area's summary is of a day that is cut to its enrolment.
+    #[test]
+    fn only_wider_limits_on_the_exchange_leave_a_day_as_good_as_stored() {
+        let within = |mw: f64| {
+            let mut day = random_day(1, 5);
+            day.exchange = ExchangeLimits::new([[-mw, mw]; 2], &mw.to_string());
+            day
+        };
+        let stored = within(50.0).stored();
+        let found = [50.0, 9999.0, 49.0].map(|it| stored.differs_in_energy(&within(it)));
+        assert_eq!(found, [Some(false), Some(true), None]);
     }
 
     fn changed(change: impl FnOnce(&mut Columns)) -> Result<Day> {
