@@ -140,6 +140,7 @@ impl<S: Site> Agent<'_, S> {
             self.site.note_unconfirmed(seen.has_tie_to_confirm());
             self.site.note_unheeded(Unheeded::of(&seen));
             self.site.note_voids(&seen.voids);
+            self.site.note_gate(seen.cycle.closed_at.is_some());
             let mut setting = Setting::of(&seen);
             let ties = (seen.ties_revision, seen.ties.clone());
             // An override that leaves the ties as this area knows them costs it no outputs.

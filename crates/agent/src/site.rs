@@ -271,6 +271,9 @@ pub trait Site: Send + Sync {
     /// Likewise, the schedules that may no longer be followed.
     fn note_voids(&self, _voids: &[ledger::Void]) {}
 
+    /// Likewise, whether the present cycle's gate has closed.
+    fn note_gate(&self, _is_closed: bool) {}
+
     /// Likewise, whether the registry waits for this area to confirm a tie.
     fn note_unconfirmed(&self, _is_awaited: bool) {}
 

@@ -165,7 +165,7 @@ impl Extreme {
         if let Some(anchor) = anchor {
             lanes[0].keep(anchor, false, flows);
         }
-        lane::aim(&mut lanes, flows);
+        lane::aim(&mut lanes, flows, crate::NO_PAUSE);
         let [lane] = lanes;
         let flow = day.solve(&opened.figures, &lane.outputs, voltage)?;
         (lane.miss() <= TRIMMED_MISS).then(|| State {

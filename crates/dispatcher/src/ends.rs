@@ -88,7 +88,7 @@ impl Course<'_> {
         Some(day.band.map(|voltage| {
             let stand = Stand::new(day, &[voltage]);
             let mut lanes = [Lane::new(day, &opened, setpoint, &stand)];
-            lane::aim(&mut lanes, &mut Flows::new(day, voltage));
+            lane::aim(&mut lanes, &mut Flows::new(day, voltage), crate::NO_PAUSE);
             std::mem::take(&mut lanes[0].outputs)
         }))
     }

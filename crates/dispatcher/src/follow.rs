@@ -37,8 +37,17 @@ pub struct Course<'a> {
     /// From this period on, outputs need room for forecast error even where the proof has lapsed.
     pub roomy_from: usize,
     pub pause: Pause<'a>,
-    /// Whether it is work in the background, which may end at any point. Otherwise the proof's own blends are always tried.
-    pub is_leisurely: bool,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// An answer rests on it, so the proof's own blends are always tried in full.
+    Verdict,
+    /// A period needs outputs at once, and its caller has other ways to find them.
+    Running,
+    /// Work in the background, which may end at any point.
+    Leisure,
 }
 
 /// How far one try at a series got.
@@ -83,7 +92,7 @@ impl<'a> Course<'a> {
             changes: &[],
             roomy_from: day.periods,
             pause: NO_PAUSE,
-            is_leisurely: false,
+            purpose: Purpose::Verdict,
         }
     }
 
@@ -200,7 +209,7 @@ impl<'a> Course<'a> {
 
     /// For a try that mends nothing. It takes little time, and is all that a schedule needs while the forecast stays within its errors.
     pub fn for_blends(&self) -> Self {
-        let pause = if self.is_leisurely {
+        let pause = if self.purpose == Purpose::Leisure {
             self.pause
         } else {
             NO_PAUSE
@@ -280,11 +289,13 @@ impl<'a> Course<'a> {
                 .collect();
             lanes.iter_mut().for_each(|it| it.is_hasty = self.mends);
             for (lane, &period) in lanes.iter_mut().zip(periods) {
+                lane.has_lapsed = self.purpose != Purpose::Verdict
+                    && matches!(self.changes.get(period), Some(Change::Unforeseen(_)));
                 if let Some(Some(anchor)) = self.anchors.get(period) {
                     lane.keep(anchor, true, &mut flows);
                 }
             }
-            lane::aim(&mut lanes, &mut flows);
+            lane::aim(&mut lanes, &mut flows, self.for_blends().pause);
             if let Some(lane) = lanes.iter().position(Lane::is_damaged) {
                 return Err(damaged(periods[lane]));
             }

@@ -6,6 +6,7 @@ use certificate::{
 };
 use grid::{Complex, Day, Period};
 
+use crate::Pause;
 use crate::blender::{self, Blender, Opened, Stand};
 use crate::mend::Mender;
 use crate::search::{self, Spot, Surface};
@@ -48,6 +49,8 @@ pub struct Lane<'a> {
     is_kept: bool,
     /// Whether it leaves out the slowest searches.
     pub is_hasty: bool,
+    /// Whether its input has changed by more than its proof left room for, and mending may as well take over.
+    pub has_lapsed: bool,
     /// Where it stands, with the outputs there and what the imaginary device adds, in MVA.
     pub spot: Spot,
     pub outputs: Vec<Complex>,
@@ -55,8 +58,8 @@ pub struct Lane<'a> {
 }
 
 /// Leaves each lane on its best spot. It reads a spot from the proof's model, runs its power flow,
-/// and moves the aim by the model's error.
-pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
+/// and moves the aim by the model's error. The `pause` comes between the steps of any slower search.
+pub fn aim(lanes: &mut [Lane], flows: &mut Flows, pause: Pause) {
     let mut aims: Vec<Complex> = lanes.iter().map(|lane| lane.target).collect();
     // An exchange is off by about its flow's last step, times the power that the area moves.
     let sizes = lanes.iter().map(|lane| lane.surface.size());
@@ -82,7 +85,7 @@ pub fn aim(lanes: &mut [Lane], flows: &mut Flows) {
         }
     }
     for lane in lanes.iter_mut().filter(|it| !it.is_kept) {
-        lane.search_if_needed(flows, tolerance);
+        lane.search_if_needed(flows, tolerance, pause);
         if lane.spot != lane.best.0 {
             lane.stand(lane.best.0);
         }
@@ -124,6 +127,7 @@ impl<'a> Lane<'a> {
             is_stuck: false,
             is_kept: false,
             is_hasty: false,
+            has_lapsed: false,
             spot: Spot::default(),
             outputs: Vec::new(),
             nudge: Complex::ZERO,
@@ -247,7 +251,7 @@ impl<'a> Lane<'a> {
             .is_some_and(|(proof, poles)| off > Surface::error_at(proof, poles, spot) + FINE_MISS)
     }
 
-    fn search_if_needed(&mut self, flows: &mut Flows, tolerance: f64) {
+    fn search_if_needed(&mut self, flows: &mut Flows, tolerance: f64, pause: Pause) {
         let has_knees = !self.blender.triangulation.has_edges();
         for beam in [None, Some(8), Some(64), Some(512)] {
             let is_hopeless = match beam {
@@ -257,7 +261,13 @@ impl<'a> Lane<'a> {
                 Some(_) => self.best.1 > HOPELESS_MISS,
             };
             let is_too_slow = || beam.is_some() && (self.is_hasty || self.is_outdated());
-            if self.best.1 <= FAIR_MISS || is_hopeless || is_too_slow() {
+            // A proof with knees has no bound that could show it to be outdated.
+            let is_vain =
+                self.has_lapsed && (beam.is_some() && has_knees || self.best.1 > HOPELESS_MISS);
+            if self.best.1 <= FAIR_MISS || is_hopeless || is_vain || is_too_slow() {
+                return;
+            }
+            if pause().is_break() {
                 return;
             }
             let triangles = self.surface.triangles();
@@ -272,7 +282,11 @@ impl<'a> Lane<'a> {
                     .zip(made)
                     .map(|((_, nudge), made)| nudge + made)
             };
-            let exchanges = |spots: &[Spot]| spots.chunks(LANES).flat_map(&mut measure).collect();
+            let exchanges = |spots: &[Spot]| {
+                // One that is no longer wanted still ends its round of searches.
+                _ = pause();
+                spots.chunks(LANES).flat_map(&mut measure).collect()
+            };
             let found = match beam {
                 None => (self.surface).search_refitting(self.target, FINE_MISS, exchanges),
                 Some(beam) => search::quarter(

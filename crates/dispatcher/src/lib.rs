@@ -31,6 +31,7 @@ pub use lane::sketch;
 pub use lapse::leeways;
 pub use memory::Memory;
 pub use reserves::Reserves;
+pub use search::slow_searches;
 
 use std::ops::ControlFlow;
 
@@ -38,7 +39,7 @@ use certificate::{ALLOWED_MISS, Dispatch, Evidence, Failure};
 use grid::{Complex, Day};
 use summary::{Digest, Summary};
 
-use self::follow::Course;
+use self::follow::{Course, Purpose};
 
 /// Each period's output of each of the day's flexible devices, per unit.
 type Outputs = Vec<Vec<Complex>>;
@@ -209,7 +210,7 @@ pub fn verify(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Result<
 
 /// The same, with the outputs of every period before the first that fails.
 pub fn verify_while(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Carried {
-    carry(day, evidence, setpoints, None, (NO_PAUSE, false))
+    carry(day, evidence, setpoints, None, (NO_PAUSE, Purpose::Verdict))
 }
 
 /// The same, but once the proof's own blends have failed, the `pause` may end the search for others.
@@ -219,7 +220,7 @@ pub fn verify_within(
     setpoints: &[Vec<f64>],
     pause: Pause,
 ) -> Carried {
-    carry(day, evidence, setpoints, None, (pause, false))
+    carry(day, evidence, setpoints, None, (pause, Purpose::Verdict))
 }
 
 /// The same, at the cost of what has changed since the last series that the `memory` has seen.
@@ -230,7 +231,13 @@ pub fn verify_again(
     memory: &Memory,
     pause: Pause,
 ) -> Carried {
-    carry(day, evidence, setpoints, Some(memory), (pause, false))
+    carry(
+        day,
+        evidence,
+        setpoints,
+        Some(memory),
+        (pause, Purpose::Verdict),
+    )
 }
 
 /// The same where no verdict rests on it. It gives up sooner on stores that fall short, and at once if
@@ -242,7 +249,13 @@ pub fn verify_at_leisure(
     memory: &Memory,
     pause: Pause,
 ) -> Carried {
-    carry(day, evidence, setpoints, Some(memory), (pause, true))
+    carry(
+        day,
+        evidence,
+        setpoints,
+        Some(memory),
+        (pause, Purpose::Leisure),
+    )
 }
 
 fn carry(
@@ -250,7 +263,7 @@ fn carry(
     evidence: &Evidence,
     setpoints: &[Vec<f64>],
     memory: Option<&Memory>,
-    (pause, is_leisurely): (Pause, bool),
+    (pause, purpose): (Pause, Purpose),
 ) -> Carried {
     let is_whole = |setpoint: &&Vec<f64>| {
         setpoint.len() >= 2 && setpoint.iter().all(|value| value.is_finite())
@@ -278,7 +291,7 @@ fn carry(
         // The caller proves the first across the whole band, and may have to make do with less.
         roomy_from: 1,
         pause,
-        is_leisurely,
+        purpose,
         ..Course::new(day, evidence, setpoints, &middle)
     };
     let again = memory.and_then(|it| it.blends.with(|it| course.for_blends().follow_again(it)));
@@ -292,10 +305,12 @@ fn carry(
     })
 }
 
-/// The same for the first period alone, whatever becomes of the rest.
+/// The same for the first period alone, whatever becomes of the rest. Where the proof has lapsed, it
+/// makes no slow search among the blends.
 pub fn verify_first(day: &Day, evidence: &Evidence, setpoints: &[Vec<f64>]) -> Carried {
     let first = setpoints.get(..1).unwrap_or_default();
-    verify_while(&day.first_period(), &evidence.first_period(), first)
+    let (day, evidence) = (day.first_period(), evidence.first_period());
+    carry(&day, &evidence, first, None, (NO_PAUSE, Purpose::Running))
 }
 
 /// Outputs for the first period that follow the voltage, and make about its setpoint at each end of the band.

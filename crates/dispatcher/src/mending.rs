@@ -8,7 +8,7 @@ use certificate::{Devices, Failure, Flows, Judge};
 use grid::{Complex, Period};
 
 use crate::afresh::Afresh;
-use crate::follow::{Course, Try, abandoned};
+use crate::follow::{Course, Purpose, Try, abandoned};
 use crate::lane::Lane;
 use crate::mend::Mender;
 use crate::wishes::Wishes;
@@ -46,7 +46,8 @@ impl Mending<'_> {
         let spent = Cell::new(0);
         let may_spend = |work| {
             spent.set(spent.get() + work);
-            (!course.is_leisurely || spent.get() <= MOST_WORK_AT_LEISURE) && course.goes_on()
+            (course.purpose != Purpose::Leisure || spent.get() <= MOST_WORK_AT_LEISURE)
+                && course.goes_on()
         };
         let mut own = Mending {
             may_spend: &may_spend,

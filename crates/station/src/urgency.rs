@@ -1,7 +1,7 @@
 //! The order in which work gets a machine's cores.
 
 /// Every claim of one urgency ranks before all those of the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     Verification,
     /// It takes milliseconds, and holds up the outputs or the fallback.

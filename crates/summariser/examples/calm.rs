@@ -106,7 +106,7 @@ fn play(path: &Path, cycles: usize, move_price: f64) -> Result<(), Box<dyn Error
         let blends = blends.map_err(|failure| format!("step {step}: {failure:?}"))?;
         let exchanges = Vec::from_iter(setpoints.iter().map(|it| [it[0], it[1]]));
         let request = Request {
-            is_brief: true,
+            cheap_periods: 1,
             ..Request::new(&day, &exchanges, Some(certified.evidence()))
         };
         let outputs = request.cheapest(&blends, None).unwrap_or(blends);

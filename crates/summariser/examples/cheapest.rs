@@ -87,14 +87,14 @@ fn measure(day: &Day, certified: &Certified, swing: f64) -> Result<(), Box<dyn E
     let began = Instant::now();
     let blends = verify(day, evidence, &setpoints)?;
     let blended = began.elapsed();
-    let [(_, first), (cheapest, searched)] = [true, false].map(|is_brief| {
+    let [(_, first), (cheapest, searched)] = [1, day.periods].map(|cheap_periods| {
         let (request, began) = (
             Request::new(day, &exchanges, Some(evidence)),
             Instant::now(),
         );
         (
             Request {
-                is_brief,
+                cheap_periods,
                 ..request
             }
             .cheapest(&blends, None),

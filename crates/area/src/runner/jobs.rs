@@ -6,6 +6,7 @@ use std::sync::{Arc, TryLockError};
 use std::time::Duration;
 
 use agent::{HUNG_AFTER, Setting, Site};
+use dispatcher::Pause;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use idling::{Branch, rest};
@@ -19,6 +20,7 @@ use station::state::{Event, Job, Sending, State, TICK};
 use station::status::CUT_OFF;
 use tokio::time::{sleep, timeout};
 
+use super::solver::Patience;
 use super::{Jobs, StationRunner, lock};
 use crate::turns::Claim;
 
@@ -156,7 +158,12 @@ impl StationRunner {
                 let is_wanted = || wanted.strong_count() > 0;
                 let found = match urgency {
                     Urgency::Outlook => {
-                        (self.solver).at_leisure(&is_wanted, |pause| search.run(pause, warn))
+                        let patience = match search.is_dear() {
+                            true => Patience::LONG,
+                            false => Patience::SHORT,
+                        };
+                        let run = |pause: Pause| search.run(pause, warn);
+                        self.solver.at_leisure(patience, &is_wanted, run)
                     }
                     _ => {
                         let _turn = self.await_turn(urgency);

@@ -17,7 +17,7 @@ use serde_bytes::ByteBuf;
 use station::Urgency;
 use station::inputs::CHARGE;
 use station::record::{Duty, Orders};
-use station::search::{self, Case, Checked, Rehearsal};
+use station::search::{self, Case, Checked, Passed, Rehearsal};
 use station::state::{Event, Note, State};
 use station::status::{GENEROUS, TWIN};
 use summary::{Delivery, Digest};
@@ -26,13 +26,15 @@ use tokio::time::timeout;
 
 use super::solver::Allowance;
 use super::{StationRunner, lock};
+use crate::turns::Claim;
 
 /// How long a verification waits for the outputs of the periods before its own.
 const CATCHING_UP: Duration = Duration::from_secs(10);
 /// The same for a summary.
 const SETTLING: Duration = Duration::from_secs(5);
-/// How long a pass's outputs may wait for other areas' verifications, if their period is this far off.
-const GIVING_WAY: Duration = Duration::from_secs(2);
+/// How long a pass's outputs may wait for other areas' verifications, if their period is this far off. The rest of
+/// 2 s is for choosing and writing them.
+const GIVING_WAY: Duration = Duration::from_millis(1500);
 const NOTICE: Duration = Duration::from_secs(30);
 /// How soon a wait notices what only time has changed.
 const POLL: Duration = Duration::from_millis(200);
@@ -92,11 +94,15 @@ impl StationRunner {
         }
     }
 
-    async fn carry_out(self: &Arc<Self>, decided: Checked) {
-        let Orders { start, is_live, .. } = decided.0;
-        // Outputs that nobody needs yet, and the readings that answer them, must not slow other areas' results.
+    /// Whether nobody needs outputs for that setting's first period yet.
+    fn has_time(&self, setting: &Setting) -> bool {
         let time = self.horizon.borrow().clock.time(self.now());
-        let turn = match decided.1.is_some() && (!is_live || time + NOTICE < start) {
+        !setting.is_live || time + NOTICE < setting.start
+    }
+
+    async fn follow_pass(self: &Arc<Self>, setting: &Setting, passed: Passed) {
+        // Outputs that nobody needs yet, and the readings that answer them, must not slow other areas' results.
+        let turn = match self.has_time(setting) {
             true => timeout(
                 GIVING_WAY,
                 self.blocking(|it| it.await_turn(Urgency::Errand)),
@@ -105,6 +111,11 @@ impl StationRunner {
             .ok(),
             false => None,
         };
+        let decided = self.blocking(|_| passed.choose_outputs()).await;
+        self.carry_out(decided, turn).await;
+    }
+
+    async fn carry_out(self: &Arc<Self>, decided: Checked, turn: Option<Claim>) {
         self.post.send(Event::Decided(decided.into()));
         // The next cycle's stores start from there.
         self.until(State::has_carried_out).await;
@@ -202,7 +213,7 @@ impl StationRunner {
         private: Option<Vec<u8>>,
         rehearsal: Option<Rehearsal>,
         pause: Pause,
-    ) -> Result<Checked, Rejection> {
+    ) -> Result<Passed, Rejection> {
         let (rest, mut orders) = self.to_check(setting, delivery, private)?;
         if let Err(alarm) = self.step(|state| state.check_meter()) {
             // With no rows at all, a peak that the forecast rightly has would go unrelieved.
@@ -216,11 +227,13 @@ impl StationRunner {
             return Err(rejection);
         }
         if let Some(checked) = rehearsal.and_then(|it| it.confirm(&rest, &orders)) {
-            return Ok(checked);
+            return Ok(Passed::Chosen(checked.into()));
         }
         match search::verify(&rest, orders, pause) {
-            (checked, None) => Ok(checked.expect("a pass has outputs")),
-            (checked, Some(rejection)) => {
+            Ok(passed) if self.has_time(setting) => Ok(passed),
+            Ok(passed) => Ok(Passed::Chosen(passed.choose_outputs().into())),
+            Err(rejected) => {
+                let (rejection, checked) = *rejected;
                 if let Some(checked) = checked {
                     let verdict = rejection.verification.verdict;
                     self.post.send(Event::Failed(checked.into(), verdict));
@@ -233,7 +246,7 @@ impl StationRunner {
 
 impl Site for StationRunner {
     type Day = Case;
-    type Checked = Checked;
+    type Checked = Passed;
 
     fn changes(&self) -> watch::Receiver<()> {
         self.changes.subscribe()
@@ -310,6 +323,10 @@ impl Site for StationRunner {
 
     fn note_view(&self, setting: &Setting) {
         self.post.send(Event::Viewed(self.own(setting).into()));
+    }
+
+    fn note_gate(&self, is_closed: bool) {
+        self.solver.is_gate_closed.store(is_closed, Relaxed);
     }
 
     fn note_unheeded(&self, ties: BTreeMap<String, agent::Unheeded>) {
@@ -433,7 +450,7 @@ impl Site for StationRunner {
         setting: &Setting,
         delivery: &Delivery,
         private: Option<Vec<u8>>,
-    ) -> Result<Checked, Rejection> {
+    ) -> Result<Passed, Rejection> {
         let (setting, delivery) = (self.turn_to(setting).await, delivery.clone());
         if setting.is_live {
             self.compare_clocks().await;
@@ -494,24 +511,25 @@ impl Site for StationRunner {
             .send_if_modified(|it| std::mem::replace(&mut it.result, result) != result);
     }
 
-    async fn follow(self: &Arc<Self>, cycle: u64, setting: &Setting, pass: Option<Pass<Checked>>) {
-        let Setting { start, is_live, .. } = self.turn_to(setting).await;
+    async fn follow(self: &Arc<Self>, cycle: u64, setting: &Setting, pass: Option<Pass<Passed>>) {
+        let setting = self.turn_to(setting).await;
+        let Setting { start, is_live, .. } = setting;
         let decided = match pass {
-            Some(Pass::Checked(checked)) => checked,
+            Some(Pass::Checked(passed)) => return self.follow_pass(&setting, passed).await,
             Some(Pass::Earlier(delivery)) => (
                 Orders::of(*delivery, ByteBuf::new(), Duty::Follow, is_live),
                 None,
             ),
             None => (Orders::hold(cycle, start, is_live), None),
         };
-        self.carry_out(decided).await;
+        self.carry_out(decided, None).await;
     }
 
     async fn make_do(self: &Arc<Self>, setting: &Setting, schedule: Delivery, gave_up: bool) {
         let is_live = self.turn_to(setting).await.is_live;
         let duty = if gave_up { Duty::Approach } else { Duty::Watch };
         let orders = Orders::of(schedule, ByteBuf::new(), duty, is_live);
-        self.carry_out((orders, None)).await;
+        self.carry_out((orders, None), None).await;
     }
 
     fn has_archive(&self) -> bool {

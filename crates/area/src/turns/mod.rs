@@ -39,10 +39,18 @@ const LONGEST_HEAD_START: Duration = Duration::from_mins(1);
 pub struct Board {
     /// None if it can't be used.
     slots: &'static [Slot],
-    /// When work that is more urgent than an outlook last had to wait.
-    crowded: Option<&'static AtomicU64>,
+    rush: Option<Rush>,
     pub cores: usize,
     lease: Duration,
+}
+
+/// A rush begins when work that is more urgent than an outlook has to wait, and lasts until all such work that it met is done.
+#[derive(Clone, Copy)]
+struct Rush {
+    /// When such work last had to wait.
+    crowded: &'static AtomicU64,
+    /// When some that was there then was last seen.
+    seen: &'static AtomicU64,
 }
 
 /// Times are Unix microseconds. All zeros is a free slot.
@@ -77,7 +85,7 @@ impl Board {
     /// One on which every claim has its turn at once.
     pub const NONE: Self = Self {
         slots: &[],
-        crowded: None,
+        rush: None,
         cores: 1,
         lease: LEASE,
     };
@@ -114,7 +122,10 @@ impl Board {
         let (first, slots) = slots.unwrap_or_default().split_first().unzip();
         Self {
             slots: slots.unwrap_or_default(),
-            crowded: first.map(|it| &it.renewed),
+            rush: first.map(|it| Rush {
+                crowded: &it.renewed,
+                seen: &it.work,
+            }),
             cores: cores.max(1),
             lease: LEASE,
         }
@@ -132,10 +143,15 @@ impl Board {
         (!self.slots.is_empty()).then(|| self.time_for(self.live(now())))
     }
 
-    /// Whether verifications, outputs or summaries have had to wait for a core within that time.
-    pub fn was_crowded_within(self, time: Duration) -> bool {
-        let since = |it: &AtomicU64| now().abs_diff(it.load(SeqCst));
-        (self.crowded).is_some_and(|it| since(it) < time.as_micros() as u64)
+    /// How long ago the last [`Rush`] ended.
+    pub fn lull(self) -> Duration {
+        self.lull_at(now())
+    }
+
+    fn lull_at(self, now: u64) -> Duration {
+        let marks = self.rush.iter().flat_map(|it| [it.crowded, it.seen]);
+        let since = marks.map(|it| now.abs_diff(it.load(SeqCst))).min();
+        since.map_or(Duration::MAX, Duration::from_micros)
     }
 
     /// How long a claim needs a core, in the mean.
@@ -210,6 +226,8 @@ pub struct Claim {
     /// How much longer it expects to need a core.
     pub work: Duration,
     made: u64,
+    /// When it was first renewed.
+    came: Option<u64>,
     /// Its slot, and the time that it wrote there. If that has changed, the slot is another's.
     posted: Option<(&'static Slot, u64)>,
 }
@@ -221,6 +239,7 @@ impl Claim {
             board,
             work: Duration::ZERO,
             made,
+            came: None,
             posted,
         }
     }
@@ -298,15 +317,16 @@ impl Claim {
             slot.is_asleep.store(0, SeqCst);
             slot.work.store(self.work.as_micros() as u64, SeqCst);
         }
-        if rank <= self.board.admit(now) {
-            return true;
+        let (has_turn, came) = (rank <= self.board.admit(now), *self.came.get_or_insert(now));
+        if let Some(rush) = self.board.rush.filter(|_| urgency < Urgency::Outlook) {
+            if !has_turn {
+                rush.crowded.store(now, SeqCst);
+            } else if (came..=now).contains(&rush.crowded.load(SeqCst)) {
+                rush.seen.store(now, SeqCst);
+            }
         }
-        if let Some(crowded) = self
-            .board
-            .crowded
-            .filter(|_| rank < self.rank(Urgency::Outlook) - self.made)
-        {
-            crowded.store(now, SeqCst);
+        if has_turn {
+            return true;
         }
         // It looks once more after it counts as asleep, so that no turn comes unnoticed in between.
         slot.inspect(|slot| slot.is_asleep.store(1, SeqCst));

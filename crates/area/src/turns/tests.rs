@@ -87,3 +87,18 @@ fn nobody_waits_for_a_clock_that_was_set_back_or_without_a_board() {
     let (mut large, mut small) = (board.claim(SLOW), board.claim(QUICK));
     assert!(runs(&mut large, Refinement) && runs(&mut small, Refinement));
 }
+
+#[test]
+fn a_rush_lasts_until_the_work_that_it_met_is_done_and_no_longer() {
+    let [mut slow, mut quick, mut later, mut outlook] = queue(1);
+    let (board, at) = (slow.board, |ms: u64| NOW + 1000 * ms);
+    assert!(runs(&mut slow, FirstSummary) && !runs(&mut outlook, Outlook));
+    assert!(board.lull_at(NOW) > Duration::from_hours(1));
+    assert!(!runs(&mut quick, FirstSummary));
+    drop(quick);
+    assert!(slow.renew_at(FirstSummary, at(900)));
+    assert_eq!(board.lull_at(at(900)), Duration::ZERO);
+    drop(slow);
+    assert!(outlook.renew_at(Outlook, at(950)) && later.renew_at(FirstSummary, at(1000)));
+    assert_eq!(board.lull_at(at(1000)), Duration::from_millis(100));
+}

@@ -34,16 +34,18 @@ impl<'a> Batch<'a> {
     }
 
     /// Gives the outputs of the first so many `trials`, each with the stores that it leaves and its last stage.
+    /// `None` if the pause ends the search.
     pub fn settle(
         &mut self,
         start: &Devices<'a>,
         mut trials: Vec<Trial<'a>>,
-    ) -> Vec<(Vec<Complex>, Devices<'a>, Stage)> {
+    ) -> Option<Vec<(Vec<Complex>, Devices<'a>, Stage)>> {
         let cases = Vec::from_iter(trials.iter().map(|it| (it.period, it.terms.is_firm)));
         let afresh = self.afresh;
         let reserves = LazyCell::new(|| afresh.reserves_of(&cases));
         let mut new = Some(start.clone());
         for _ in 0..MOST_ROUNDS {
+            (self.request.pause)().continue_value()?;
             let mut count = 0;
             for trial in &mut trials {
                 new = trial.step(new, &mut self.offers);
@@ -70,7 +72,7 @@ impl<'a> Batch<'a> {
                 matches!(trial.stage, Stage::Proved(_) | Stage::Known) && spent == [Ok(None)];
             is_done.then(|| (trial.take_outputs(), devices.clone(), trial.stage))
         };
-        trials.into_iter().map_while(kept).collect()
+        Some(trials.into_iter().map_while(kept).collect())
     }
 
     fn run_flows<'r>(&mut self, trials: &mut [Trial], reserves: &dyn Fn() -> Option<&'r Reserves>) {

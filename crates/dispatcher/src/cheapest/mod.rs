@@ -49,8 +49,8 @@ pub struct Request<'a> {
     /// That of the summary that promised the series. Plants are held firm where they were in it, since
     /// it states how far the exchange may miss.
     pub evidence: Option<&'a Evidence>,
-    /// Whether only the first period need be cheap. The others then rejoin the known outputs as soon as they can.
-    pub is_brief: bool,
+    /// How many periods need be cheap. The others rejoin the known outputs as soon as they can.
+    pub cheap_periods: usize,
     pub pause: Pause<'a>,
     /// With one, only the periods that have changed since earlier requests are searched.
     pub memory: Option<&'a Memory>,
@@ -65,7 +65,7 @@ impl<'a> Request<'a> {
             voltage: day.middle_voltage(),
             is_running: true,
             evidence,
-            is_brief: false,
+            cheap_periods: day.periods,
             pause: crate::NO_PAUSE,
             memory: None,
         }
@@ -107,7 +107,7 @@ impl<'a> Request<'a> {
         }
         let is_steered = |period| match period {
             0 => outlook.levelling.is_some(),
-            _ => self.is_brief,
+            _ => period >= self.cheap_periods,
         };
         let mut are_steered = Vec::from_iter((0..periods).map(is_steered));
         let (first, mut searched) = (outputs.len(), 0);
@@ -129,16 +129,17 @@ impl<'a> Request<'a> {
             }
             let is_candidate =
                 |it: &usize| usable(*it).is_some_and(|kept| kept.candidate(*it).is_some());
-            let to = periods.min(match self.is_brief {
+            let to = periods.min(match from >= self.cheap_periods {
                 true if is_inside(from, &stores) => {
                     outputs.extend_from_slice(&known[from..periods]);
                     break;
                 }
-                true => from + if from == 0 { 1 } else { REJOINING },
+                true => from + REJOINING,
                 false => (from + run + 1..periods)
                     .find(is_candidate)
                     .unwrap_or(periods)
-                    .min(from + LANES),
+                    .min(from + LANES)
+                    .min(self.cheap_periods),
             });
             let trial = |period: usize| {
                 let terms = Terms::new(
@@ -149,7 +150,7 @@ impl<'a> Request<'a> {
                 );
                 Trial::new(day, period, terms, (self.target(period), &known[period]))
             };
-            let settled = batch.settle(&stores[from], (from..to).map(trial).collect());
+            let settled = batch.settle(&stores[from], (from..to).map(trial).collect())?;
             searched += to - from;
             run += to - from;
             for (period, (own, after, stage)) in (from..).zip(settled) {

@@ -5,7 +5,7 @@ mod quarter;
 use certificate::polygon::{cross, nearest_along};
 use certificate::{Cell, Corner, Edge, PerPole, Triangulation};
 use grid::Complex;
-pub use quarter::quarter;
+pub use quarter::{quarter, slow_searches};
 
 /// Weights on one triangle's corners.
 pub type Weights = [f64; 3];

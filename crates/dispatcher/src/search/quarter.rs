@@ -1,5 +1,7 @@
 //! The last resort, which trusts no model of the triangulation.
 
+use std::cell::Cell;
+
 use grid::Complex;
 
 use super::{CORNERS, Spot, Weights, nearest_in_flat};
@@ -10,6 +12,15 @@ const BACKTRACKING: usize = 8;
 /// For each place in the beam, a piece may stray from flat by this share of its longest side, beyond what its parent's edges showed.
 /// A zigzag's middle shows nothing, so a wider search takes less on trust.
 const UNSEEN_BEND: f64 = 0.006;
+
+thread_local! {
+    static SEARCHES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// How many of the slowest searches among a proof's blends this thread has made. One can take seconds.
+pub fn slow_searches() -> usize {
+    SEARCHES.get()
+}
 
 /// A part of a triangle, with the true exchanges at its corners.
 #[derive(Clone, Copy)]
@@ -52,6 +63,7 @@ pub fn quarter(
     enough: f64,
     mut exchanges: impl FnMut(&[Spot]) -> Vec<Complex>,
 ) -> (Spot, f64) {
+    SEARCHES.set(SEARCHES.get() + 1);
     let mut measure = |spots: Vec<Spot>| {
         let made = exchanges(&spots);
         let piece = |(spots, made): (&[Spot], &[Complex])| Piece {

@@ -13,21 +13,41 @@ pub type Later = Vec<Vec<Complex>>;
 /// A larger area's result waits only for its first period to be made cheap. The whole day takes up to
 /// twenty times as long as its verification.
 const MOST_BUSES_AT_ONCE: usize = 100;
+/// It then makes so many cheap at leisure, which is one batch after the first. Only the first is followed, and the
+/// next schedule replaces the rest.
+const NEAR_PERIODS: usize = 8;
+
+pub fn is_large(day: &Day) -> bool {
+    day.network.buses.len() > MOST_BUSES_AT_ONCE
+}
 
 #[derive(Clone, Copy)]
 pub struct Cheap<'a> {
     pub schedule: &'a Schedule,
-    /// As [`Request::is_brief`].
-    pub is_brief: bool,
+    /// As [`Request::cheap_periods`], for a large area.
+    periods: usize,
     pub pause: Pause<'a>,
-    pub memory: Option<&'a Memory>,
+    memory: Option<&'a Memory>,
 }
 
 impl<'a> Cheap<'a> {
-    pub fn for_result(day: &Day, schedule: &'a Schedule) -> Self {
+    pub fn for_outputs(
+        schedule: &'a Schedule,
+        pause: Pause<'a>,
+        memory: Option<&'a Memory>,
+    ) -> Self {
         Self {
             schedule,
-            is_brief: day.network.buses.len() > MOST_BUSES_AT_ONCE,
+            periods: NEAR_PERIODS,
+            pause,
+            memory,
+        }
+    }
+
+    pub fn for_result(schedule: &'a Schedule) -> Self {
+        Self {
+            schedule,
+            periods: 1,
             pause: NO_PAUSE,
             memory: None,
         }
@@ -47,7 +67,11 @@ impl<'a> Cheap<'a> {
             .take(periods.min(known.len()));
         let exchanges = Vec::from_iter(setpoints.map(|it| [it[0], it[1]]));
         let request = Request {
-            is_brief: self.is_brief,
+            cheap_periods: if is_large(day) {
+                self.periods
+            } else {
+                day.periods
+            },
             pause: self.pause,
             memory: self.memory,
             ..Request::new(day, &exchanges, self.schedule.evidence.as_ref())

@@ -25,7 +25,7 @@ use first::{Grade, Unheld};
 pub use promise::Promise;
 pub use rehearsal::Rehearsal;
 pub use rest::Rest;
-pub use verify::{Checked, verify};
+pub use verify::{Checked, Passed, verify};
 
 use super::outputs::{Output, PeriodRows};
 use super::record::{Duty, Orders};
@@ -174,6 +174,11 @@ pub struct Search {
 }
 
 impl Search {
+    /// Whether it may have to mend a large area's whole day, which takes as long as a summary.
+    pub fn is_dear(&self) -> bool {
+        self.is_whole && self.rough.is_none() && cheap::is_large(&self.rest.case.day)
+    }
+
     /// If the proof can't carry the first period, `warn` hears why before the slow search for other outputs.
     /// What it finds for the later periods means nothing once the `pause` has ended it.
     pub fn run(mut self, pause: Pause, warn: impl FnOnce(Alarm)) -> Decision {
@@ -181,12 +186,8 @@ impl Search {
         self.standing = self.standing.or_else(|| self.inherited.as_ref()?.on(&day));
         let mut found = match &orders.schedule {
             Some(schedule) => {
-                let cheap = Cheap {
-                    schedule,
-                    is_brief: false,
-                    pause,
-                    memory: Some(&*self.rest.memory).filter(|_| self.is_whole),
-                };
+                let memory = Some(&*self.rest.memory).filter(|_| self.is_whole);
+                let cheap = Cheap::for_outputs(schedule, pause, memory);
                 let warn = |it: &Failure| warn(Alarm::of(orders.cycle, &day, it));
                 (self.refine(&day, cheap)).unwrap_or_else(|| self.carry(&day, cheap, warn))
             }

@@ -20,7 +20,7 @@ impl Rehearsal {
         let (Some((draft, Some(decision))), None) = judge(rest, draft, pause) else {
             return None;
         };
-        is_lasting(rest).then_some(Self { draft, decision })
+        rest.is_lasting().then_some(Self { draft, decision })
     }
 
     /// What [`verify`](super::verify) would give, if the `orders` have the draft's setpoints and proof, and the input is the same.
@@ -32,7 +32,7 @@ impl Rehearsal {
         let (drafted, schedule) = (draft.schedule.as_ref()?, orders.schedule.as_ref()?);
         let is_same = (draft.cycle, draft.start) == (orders.cycle, orders.start)
             && (&drafted.setpoints, &drafted.index) == (&schedule.setpoints, &schedule.index)
-            && is_lasting(rest)
+            && rest.is_lasting()
             && decision.answers(&rest.case);
         is_same.then(|| {
             Arc::make_mut(&mut decision.output).name(schedule);
@@ -40,9 +40,4 @@ impl Rehearsal {
             (orders.clone(), Some(decision))
         })
     }
-}
-
-/// Whether a verdict rests on its case alone. In a period that has begun it depends on the time too.
-fn is_lasting(rest: &Rest) -> bool {
-    rest.passed.is_none() && rest.case.restated.is_none()
 }

@@ -23,6 +23,11 @@ pub struct Rest {
 }
 
 impl Rest {
+    /// Whether a verdict rests on its case alone. In a period that has begun it depends on the time too.
+    pub(super) fn is_lasting(&self) -> bool {
+        self.passed.is_none() && self.case.restated.is_none()
+    }
+
     /// The same under [`Case::restated`].
     pub fn restated(&self) -> Option<Self> {
         let mut other = self.clone();

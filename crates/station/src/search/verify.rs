@@ -3,12 +3,12 @@
 use std::sync::Weak;
 
 use agent::Rejection;
-use certificate::{ALLOWED_MISS, Evidence, Failure};
-use dispatcher::{NO_PAUSE, Pause};
+use certificate::{ALLOWED_MISS, Evidence, Failure, Judge};
+use dispatcher::{Carried, NO_PAUSE, Pause};
 use grid::{Complex, Day};
 use ledger::Verdict;
 
-use super::cheap::{Cheap, Later};
+use super::cheap::{Cheap, Later, is_large};
 use super::first::{First, Grade, Unheld, pinned};
 use super::{
     Decision, Found, Promise, RESTATED, Rest, SAFEST_STAND, Search, blend_of, breach_on_plan,
@@ -20,16 +20,54 @@ use crate::record::{Duty, Orders};
 pub type Checked = (Orders, Option<Decision>);
 type Outcome = (Option<Checked>, Option<Rejection>);
 
-/// Judges `orders` that would be followed if they passed. A schedule that fails leaves some too.
+/// A schedule that has passed. No result depends on which outputs are cheapest, so it needn't wait for those.
+pub enum Passed {
+    Chosen(Box<Checked>),
+    Unchosen(Box<(Rest, Orders, Carried)>),
+}
+
+impl Passed {
+    pub fn choose_outputs(self) -> Checked {
+        match self {
+            Self::Chosen(checked) => *checked,
+            Self::Unchosen(parts) => {
+                let (rest, orders, carried) = *parts;
+                let (checked, _) = verify_from(&rest, orders, Some(carried), NO_PAUSE);
+                checked.expect("a pass has outputs")
+            }
+        }
+    }
+}
+
+/// Why a schedule has not passed, with any orders that it leaves all the same.
+pub type Rejected = Box<(Rejection, Option<Checked>)>;
+
+/// Judges `orders` that would be followed if they passed.
 ///
 /// The `pause` may end a search for other outputs than the proof's. The first period still gets its own then.
-pub fn verify(rest: &Rest, orders: Orders, pause: Pause) -> Outcome {
-    match judge(rest, orders, pause) {
+pub fn verify(rest: &Rest, orders: Orders, pause: Pause) -> Result<Passed, Rejected> {
+    let schedule = orders.schedule.as_ref().expect("it was delivered");
+    let (day, setpoints) = (&rest.case.day, &schedule.setpoints);
+    let has_rows = || (rest.case.area.forecast.rows(orders.start, setpoints.len())).is_ok();
+    let evidence = (schedule.evidence.as_ref()).filter(|_| rest.is_lasting() && has_rows());
+    let carried =
+        evidence.map(|it| dispatcher::verify_again(day, it, setpoints, &rest.memory, pause));
+    // Whatever the search for cheaper ones finds, these are then granted in the end.
+    let is_sure = |it: &Carried| {
+        it.failure.is_none() && blend_of(it).is_some_and(|it| Judge::new(day).keeps(&it).is_ok())
+    };
+    let outcome = match carried {
+        Some(it) if is_sure(&it) => return Ok(Passed::Unchosen((rest.clone(), orders, it).into())),
+        Some(_) => verify_from(rest, orders, carried, pause),
+        None => judge(rest, orders, pause),
+    };
+    match outcome {
+        (checked, None) => Ok(Passed::Chosen(checked.expect("a pass has outputs").into())),
         (Some((orders, None)), Some(why)) if Rejection::is_given_up(&why.verification) => {
             let decision = search(rest, &orders, false).run(NO_PAUSE, |_| ());
-            (Some((orders, Some(decision))), Some(why))
+            Err((why, Some((orders, Some(decision)))).into())
         }
-        outcome => outcome,
+        (checked, Some(why)) => Err((why, checked).into()),
     }
 }
 
@@ -121,14 +159,19 @@ fn carries_on(
         }
         let day = pinned(&day, &unused.dispatch.middle);
         (known.iter()).any(|it| {
-            Cheap::for_result(&day, schedule)
+            Cheap::for_result(schedule)
                 .after(&day, unused, it)
                 .is_some()
         }) || outputs(&day).is_some()
     })
 }
 
-fn verify_on(rest: &Rest, mut orders: Orders, pause: Pause) -> Outcome {
+fn verify_on(rest: &Rest, orders: Orders, pause: Pause) -> Outcome {
+    verify_from(rest, orders, None, pause)
+}
+
+/// With what the proof has `carried`, if that is known already.
+fn verify_from(rest: &Rest, mut orders: Orders, carried: Option<Carried>, pause: Pause) -> Outcome {
     let (case, day) = (&rest.case, rest.day(None));
     let schedule = orders.schedule.as_mut().expect("it was delivered");
     let (evidence, setpoints) = (&schedule.evidence, &schedule.setpoints);
@@ -179,8 +222,9 @@ fn verify_on(rest: &Rest, mut orders: Orders, pause: Pause) -> Outcome {
     let (first, later) = match evidence {
         None => (promise.hold(None), Vec::new()),
         Some(evidence) => {
-            let carried = dispatcher::verify_again(&day, evidence, setpoints, &rest.memory, pause);
-            let (blend, cheap) = (blend_of(&carried), Cheap::for_result(&day, schedule));
+            let carry = || dispatcher::verify_again(&day, evidence, setpoints, &rest.memory, pause);
+            let carried = carried.unwrap_or_else(carry);
+            let (blend, cheap) = (blend_of(&carried), Cheap::for_result(schedule));
             let known = carried.outputs;
             match (blend, carried.failure) {
                 (Some(blend), None) => {
@@ -232,7 +276,7 @@ fn verify_on(rest: &Rest, mut orders: Orders, pause: Pause) -> Outcome {
         }
     };
 
-    let is_rough = !later.is_empty() && Cheap::for_result(&day, schedule).is_brief;
+    let is_rough = !later.is_empty() && is_large(&day);
     let (found, rejection) = match first {
         Ok(first) => {
             let found = Found {

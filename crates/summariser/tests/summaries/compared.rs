@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use certificate::{Evidence, Method, check_by};
-use dispatcher::dispatch;
+use dispatcher::{complete, dispatch, slow_searches, verify_first, verify_while};
 use grid::testing::{curved_area, curved_rings};
 use grid::{Area, AreaFiles, Conditions, Day, Edition};
 use rand::SeedableRng;
@@ -114,6 +114,28 @@ fn the_verifier_confirms_what_the_prover_finds_on_random_networks() {
         }
     }
     assert!(counts.iter().all(|&it| it >= 15), "only {counts:?}");
+}
+
+/// Clouds have come, so no outputs can make the export of a sunny plan with the store at its most.
+#[test]
+fn a_running_period_makes_no_slow_search_in_a_proof_that_has_lapsed() {
+    let mut files = files(0.1, false);
+    let certified = full(&day_of(&files, 2)).unwrap();
+    let (summary, evidence) = (certified.summary(), certified.evidence());
+    let asked = summary
+        .periods
+        .iter()
+        .map(|it| [it.plan[0] - 0.5, it.plan[1]]);
+    let setpoints = complete(summary, &Vec::from_iter(asked)).unwrap();
+    files.profiles = "time,sun\n2027-06-01T10:00:00Z,0.2\n2027-06-01T10:15:00Z,0.2\n".into();
+    let day = day_of(&files, 2);
+    let before = slow_searches();
+    let running = verify_first(&day, evidence, &setpoints);
+    assert_eq!(slow_searches(), before);
+    // A verdict still tries every blend.
+    let judged = verify_while(&day, evidence, &setpoints);
+    assert!(slow_searches() > before);
+    assert!(running.outputs.is_empty() && judged.outputs.is_empty());
 }
 
 /// Three plants whose curves bend, and one on Q(U), crease the triangulation.

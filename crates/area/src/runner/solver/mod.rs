@@ -12,6 +12,7 @@ mod quota_budget;
 use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -31,6 +32,7 @@ use tokio::sync::oneshot;
 pub use allowance::Allowance;
 use cover::Cover;
 use effort::Effort;
+pub use leisure::Patience;
 use notebook::Notebook;
 use pace::{Outlook, Pace, SHORT_RUN};
 use pages::{Damaged, Pages};
@@ -65,6 +67,8 @@ pub struct Solver {
     /// The folder that evidence is spooled to.
     pub pages: PathBuf,
     pub board: Board,
+    /// Whether a new schedule is on its way.
+    pub is_gate_closed: AtomicBool,
     pub packs: Pages,
     /// A small area's, for a verification.
     pub allowance: Mutex<Allowance>,
@@ -107,6 +111,7 @@ impl Solver {
             } else {
                 Board::NONE
             },
+            is_gate_closed: false.into(),
             has_threads,
             packs: Pages::new(&config.state),
             allowance: Allowance::USUAL.into(),

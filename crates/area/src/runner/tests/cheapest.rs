@@ -1,5 +1,7 @@
 //! A running area leaves its devices on their plans, as far as its setpoints allow.
 
+use station::search::Passed;
+
 use super::plant::Plant;
 use super::*;
 
@@ -59,9 +61,8 @@ async fn on_a_fallback() {
     assert_eq!(told(&plant), [[0.4, 0.3]]);
 }
 
-#[tokio::test]
-async fn a_large_areas_later_periods_are_made_cheap_after_its_result() {
-    let mut plant = sunny([0.05, 0.1]);
+fn large() -> Plant {
+    let plant = sunny([0.05, 0.1]);
     let idle = || 4..130;
     let buses = String::from_iter(idle().map(|it| format!("; {it} 1 0 0 0 0 1 1 0 20 1 1.1 0.9")));
     let lines =
@@ -74,6 +75,12 @@ async fn a_large_areas_later_periods_are_made_cheap_after_its_result() {
         "network.m",
         &network.replace("360];", &format!("360{lines}];")),
     );
+    plant
+}
+
+#[tokio::test]
+async fn a_large_areas_later_periods_are_made_cheap_after_its_result() {
+    let mut plant = large();
     let schedule = plant.series(&[0.2; 4]).await;
     plant.rig.hold_up_searches();
     assert_eq!(plant.receive(schedule).await, Verdict::Passed);
@@ -88,4 +95,36 @@ async fn a_large_areas_later_periods_are_made_cheap_after_its_result() {
         (vec![[0.4, 0.0]; 4], now)
     );
     assert_eq!(plant.rig.status().followed, Some(1));
+}
+
+#[tokio::test]
+async fn but_only_its_next_two_hours_and_the_rest_keep_the_proofs_outputs() {
+    let mut plant = large();
+    plant.registry.periods = 16;
+    let schedule = plant.series(&[0.2; 16]).await;
+    plant.rig.hold_up_searches();
+    assert_eq!(plant.receive(schedule).await, Verdict::Passed);
+    let rough = told(&plant);
+    plant.rig.finish(plant.rig.held_up_searches());
+    let last = told(&plant);
+    assert_eq!(last[..8], [[0.4, 0.0]; 8]);
+    assert!(last[15] == rough[15] && last[15] != [0.4, 0.0], "{last:?}");
+    assert_eq!(plant.rig.status().followed, Some(1));
+}
+
+#[tokio::test]
+async fn a_result_waits_for_the_cheapest_outputs_only_if_they_are_needed_at_once() {
+    for (minutes, waits) in [(-5.0, false), (-0.2, true), (1.0, true)] {
+        let mut plant = sunny([0.05, 0.1]);
+        let setting = plant.registry.clone();
+        let schedule = plant.series(&[0.2; 4]).await;
+        plant.go_to(0, minutes);
+        let (rig, station) = (&plant.rig, &plant.rig.station);
+        let verified = station.verify(&setting, &schedule.delivery, schedule.private);
+        let passed = rig.drive(verified).await.ok().unwrap();
+        assert_eq!(matches!(passed, Passed::Chosen(_)), waits, "{minutes}");
+        (rig.drive(station.follow(1, &setting, Some(Pass::Checked(passed))))).await;
+        rig.guard();
+        assert_eq!(told(&plant)[0], [0.4, 0.0]);
+    }
 }

@@ -358,7 +358,7 @@ impl Plant {
             return self.fallback(p_mw);
         };
         let summary = summary::Summary::decode(&proof.summary).unwrap();
-        let later = (series.len()..PERIODS).map(|it| summary.periods[it].plan);
+        let later = (series.len()..self.registry.periods).map(|it| summary.periods[it].plan);
         let wanted = Vec::from_iter(series.iter().map(|&it| [it, 0.0]).chain(later));
         match dispatcher::complete(&summary, &wanted) {
             Some(setpoints) => self.close_on(proof, setpoints),
@@ -426,6 +426,6 @@ impl Plant {
 }
 
 pub struct Schedule {
-    delivery: Delivery,
-    private: Option<Vec<u8>>,
+    pub delivery: Delivery,
+    pub private: Option<Vec<u8>>,
 }

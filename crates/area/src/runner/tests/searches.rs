@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use super::live::{draining, given};
 use super::plant::Plant;
 use super::*;
+use crate::runner::solver::Patience;
 use crate::turns::Board;
 
 /// Each one's period, urgency, and whether it is for the whole day.
@@ -269,7 +270,7 @@ fn work_at_leisure_gives_its_core_to_a_summary_at_its_next_pause() {
     // It is wanted for one more look at the board once the summary has come.
     let is_wanted = || looks.fetch_add(1, Relaxed) < 2;
     let mut paused = None;
-    let done = solver.at_leisure(&is_wanted, |pause| {
+    let done = solver.at_leisure(Patience::SHORT, &is_wanted, |pause| {
         std::thread::sleep(Duration::from_millis(1));
         let mut summary = board.claim(Duration::ZERO);
         assert!(summary.renew(Urgency::Refinement));
@@ -304,7 +305,9 @@ fn work_at_leisure_stays_out_of_the_gaps_in_a_rush() {
     let run = || {
         let looks = AtomicUsize::new(0);
         let mut has_begun = false;
-        solver.at_leisure(&|| looks.fetch_add(1, Relaxed) < 1, |_| has_begun = true);
+        solver.at_leisure(Patience::SHORT, &|| looks.fetch_add(1, Relaxed) < 1, |_| {
+            has_begun = true
+        });
         has_begun
     };
     assert!(run());
@@ -340,7 +343,7 @@ async fn a_draft_gives_no_outputs_and_its_verdict_counts_for_no_other_input() {
     let rehearse = || rig.drive(station.rehearse(&now, draft.clone(), proof.private.clone()));
     let verify = async |it: &Delivery| {
         let checked = station.verify(&now, it, Some(proof.private.clone())).await;
-        checked.map(|it| it.1.unwrap().output).ok()
+        checked.map(|it| it.choose_outputs().1.unwrap().output).ok()
     };
     // A published schedule has costs, and so another ID.
     let mut published = draft.clone();
