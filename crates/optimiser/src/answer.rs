@@ -8,6 +8,7 @@ use summary::Costs;
 use crate::day::{Candidate, Day};
 use crate::flood::{flooded, is_poor_trade};
 use crate::incumbent::SAVINGS_LEFT;
+use crate::log::timed;
 use crate::margin::{Lack, Margins, Shortages, shortages, true_cost, worst_by_branch};
 use crate::network::Model;
 use crate::search::Found;
@@ -149,9 +150,10 @@ impl Answer {
             all: shortages,
             worsened,
             unforeseen,
+            is_any_foreseen,
             unchecked,
-        } = shortages(day, areas, &best, haste);
-        let security = report(day, &best, &unchecked, haste);
+        } = timed("audit of branches", || shortages(day, areas, &best, haste));
+        let security = timed("report", || report(day, &best, &unchecked, haste));
         let higher_limits = match has_carried_limits {
             true => worth_of_higher_limits(day, &best, &found.bound.transfer_prices, haste),
             false => 0.0,
@@ -179,6 +181,7 @@ impl Answer {
             (self.cost_on_plan - (guards - insecurity)).max(cost)
         };
         let setpoints = day.setpoints(areas, &best.moved);
+        let voltage_needs = Vec::from_iter(best.periods.iter().map(|it| it.voltage_needs.clone()));
         let mut periods = Vec::from_iter(best.periods.into_iter().map(|it| it.state));
         for (period, (outlook, state)) in day.outlooks.iter().zip(&mut periods).enumerate() {
             let exchanges = areas.iter().zip(&setpoints).map(|(area, setpoints)| {
@@ -217,6 +220,7 @@ impl Answer {
             flooded,
             shortages: worst_by_branch([shortages.clone(), worsened].concat()),
             every_shortage: shortages,
+            has_foreseen_shortage: is_any_foreseen,
             lack: Lack {
                 voltages_pu: 0.0,
                 has_unforeseen: !unforeseen.is_empty(),
@@ -226,12 +230,14 @@ impl Answer {
                 (day.outlooks.iter().map(|it| it.margins.clone())).filter(Margins::are_needed),
             ),
             voltage_shortages: Vec::new(),
+            voltage_needs,
             doubtful_areas: found.doubtful_areas,
             is_search_put_off,
             unpriced_plans: (self.are_plans_unpriced && !day.flexible.is_empty())
                 .then_some((guards - insecurity) * to_money),
             start: found.start,
             is_resumed: false,
+            solves: 1,
             steps: found.steps,
             rounds: found.rounds,
         }

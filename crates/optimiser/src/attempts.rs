@@ -11,11 +11,13 @@
 //! | With [more room](crate::margin::with_room) | the schedule lacks some that wasn't foreseen | `Utmost` |
 //! | Of the [plans](crate::margin::price_plans), with no margins | they broke a limit | `Some` |
 //!
-//! A rehearsal makes all but the first, so that the gate's solve needs only that.
+//! A rehearsal makes all but the first, so that the gate's solve needs only that. A slow day seldom needs one for more room,
+//! since it corrects its guards' and its voltages' room as it goes.
 
 use crate::head_start::Start;
 use crate::inherited::{admit_later_debts, without_debts};
 use crate::least::{Effort, is_more_secure, optimise_as_taught};
+use crate::log::timed;
 use crate::margin::{
     Lack, Margins, foreseen, is_harmed_by_room, price_plans, where_harmless, with_room,
 };
@@ -41,7 +43,9 @@ impl Attempts<'_> {
                 (self.in_full(&margins, Some(warm), haste), Lack::default())
             }
             Some((warm, None)) => {
-                let cold = Haste::Spent.solve_before(haste, |it| self.first(it));
+                let cold =
+                    Haste::Spent
+                        .solve_before(haste, "it fell short of the rehearsal", |it| self.first(it));
                 let cold = cold.filter(|it| it.violations.is_none() && !is_more_secure(&warm, it));
                 (cold.unwrap_or(warm), Lack::default())
             }
@@ -80,19 +84,23 @@ impl Attempts<'_> {
     }
 
     fn first(self, haste: Hurry) -> Outcome {
-        let roomy = foreseen(self.problem, haste);
+        let roomy = timed("foreseeing room", || foreseen(self.problem, haste));
         let plain = Vec::from_iter(roomy.iter().map(Margins::of_branches));
         if haste() > Haste::None || !roomy.iter().any(Margins::has_voltages) {
             return self.in_full(&plain, None, haste);
         }
         let mut first = self.once(&roomy, Effort::Trial, haste);
-        // Room on branches comes before room in voltages.
-        if !first.every_shortage.is_empty() && !first.is_only_flooded() {
-            let other = Haste::Some.solve_before(haste, |haste| {
-                let start = first.start.as_ref();
-                let resumed = start.and_then(|it| it.with_margins(self, &plain, haste));
-                resumed.unwrap_or_else(|| self.once(&plain, Effort::Trial, haste))
-            });
+        // Room on branches comes before room in voltages, which can't have cost any that the solve thought it had.
+        if first.has_foreseen_shortage && !first.is_only_flooded() {
+            let other = Haste::Some.solve_before(
+                haste,
+                "room in voltages may have cost a branch its own",
+                |haste| {
+                    let start = first.start.as_ref();
+                    let resumed = start.and_then(|it| it.with_margins(self, &plain, haste));
+                    resumed.unwrap_or_else(|| self.once(&plain, Effort::Trial, haste))
+                },
+            );
             first = other
                 .filter(|it| is_harmed_by_room(&first, it))
                 .unwrap_or(first);

@@ -23,7 +23,9 @@ pub fn without_debts(
         carried: reopened(grid, rules, outcome.losses.in_first_period()),
         ..rules.clone()
     };
-    let Some(own) = Haste::Some.solve_before(haste, |it| solve(Problem { rules, ..problem }, it))
+    let cause = "the first period is the worse for an earlier solve's choice";
+    let Some(own) =
+        Haste::Some.solve_before(haste, cause, |it| solve(Problem { rules, ..problem }, it))
     else {
         leave_unproved(outcome);
         return None;

@@ -24,6 +24,8 @@ type Latest = Option<(Case, Arc<Ends>)>;
 pub struct Leads {
     latest: Arc<Mutex<Latest>>,
     rounds: Arc<AtomicU64>,
+    /// How many solves of the day have ended.
+    pub(crate) solves: Arc<AtomicU64>,
     is_at_leisure: bool,
     pub(crate) head_start: Option<Arc<HeadStart>>,
     pub(crate) listener: Option<Arc<Listener>>,
@@ -60,6 +62,14 @@ impl Leads {
     pub fn watched_by(&self, sentinel: Arc<Sentinel>) -> Self {
         Self {
             sentinel: Some(sentinel),
+            ..self.clone()
+        }
+    }
+
+    /// The same leads, with a count of solves of their own.
+    pub(crate) fn counting(&self) -> Self {
+        Self {
+            solves: Arc::default(),
             ..self.clone()
         }
     }

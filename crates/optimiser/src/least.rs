@@ -5,6 +5,9 @@
 //! no real price counts beside a violation, so its barrier settles the violation first and the cost
 //! after. Whichever solve finds a schedule, its cost is stated at the ordinary penalties.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
 use grid::Complex;
 
 use crate::answer::Answer;
@@ -14,6 +17,7 @@ use crate::day::{Candidate, Day, area_prices};
 use crate::direction::hold_to_one_way;
 use crate::flood::is_only_flooded;
 use crate::incumbent::Incumbent;
+use crate::log::{self, because, timed};
 use crate::margin::Margins;
 use crate::network::{CLEAR_SHARE, GridIterate, Saved, reference_prices, weighed};
 use crate::ramp::Warm;
@@ -81,15 +85,17 @@ pub fn optimise_from(
         most_threads,
     };
     let start = leads.head_start.as_ref().and_then(|it| it.latest());
-    let rehearsal = None;
-    Attempts {
+    let (leads, rehearsal) = (&leads.counting(), None);
+    let attempts = Attempts {
         leads,
         problem,
         rehearsal,
-    }
-    .solve(start, haste)
-    .counted_from_plans(grid, outlooks)
-    .counted_from_no_orders(areas)
+    };
+    let mut outcome = attempts.solve(start, haste);
+    outcome.solves = leads.solves.load(Relaxed);
+    outcome
+        .counted_from_plans(grid, outlooks)
+        .counted_from_no_orders(areas)
 }
 
 /// One solve at the ordinary penalties, with no contingencies and no margins. It shows quickly which limits are hard to keep.
@@ -152,10 +158,13 @@ pub fn optimise_as_taught(
     } = problem;
     let has_carried_limits = has_carried_limits(grid, rules);
     Crew::with(problem.useful_threads(), |crew| {
-        let unordered = unordered::prices(crew, (problem, margins), haste);
+        let unordered = timed("prices with no orders", || {
+            unordered::prices(crew, (problem, margins), haste)
+        });
         let mut outlooks = conditions(outlooks, margins);
-        let last = set_watches(crew, grid, rules, &mut outlooks);
+        let last = timed("watches", || set_watches(crew, grid, rules, &mut outlooks));
         let weighted = |outlooks: &[Conditions], weight: f64, haste: Hurry| {
+            let began = Instant::now();
             let mut day = Day::new(crew, grid, rules, outlooks, areas, 1.0);
             day.model.penalties.insecure_per_mva *= weight;
             day.listener = leads.listener.as_deref().map(|it| (it, areas));
@@ -203,6 +212,7 @@ pub fn optimise_as_taught(
             let has_conceded = concede(&day, answer.schedule());
             answer.unweight_guards(weight);
             let outcome = answer.into_outcome(&day, areas, has_carried_limits, haste);
+            log::solved(leads, "nothing", began, &outcome);
             (outcome, has_conceded)
         };
         let once = |outlooks: &[Conditions]| weighted(outlooks, 1.0, haste);
@@ -220,7 +230,7 @@ pub fn optimise_as_taught(
                 if !has_conceded || haste() > Haste::None {
                     break;
                 }
-                let (next, more) = once(outlooks);
+                let (next, more) = because("a contingency was conceded", || once(outlooks));
                 let [before, after] = [&best, &next].map(|it| it.security.unsecured().count());
                 has_conceded = more && (after < before || !grid.is_large());
                 if is_more_secure(&next, &best) {
@@ -234,7 +244,7 @@ pub fn optimise_as_taught(
                     && haste() == Haste::None
                     && abandon(&best.losses, (grid, rules), outlooks, &best.periods)
                 {
-                    let (next, _) = once(outlooks);
+                    let (next, _) = because("a contingency was abandoned", || once(outlooks));
                     if is_more_secure(&next, &best) {
                         best = next;
                     }
@@ -250,7 +260,7 @@ pub fn optimise_as_taught(
             return either_way;
         }
         // Its own bound says nothing of the ways that were closed.
-        let mut outcome = solve(&outlooks);
+        let mut outcome = because("a DC line ran both ways", || solve(&outlooks));
         let bound = &mut outcome.costs.cost_lower_bound;
         *bound = bound.min(either_way.costs.cost_lower_bound);
         outcome

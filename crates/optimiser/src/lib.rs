@@ -30,6 +30,7 @@ mod lanes;
 mod leads;
 mod least;
 mod limit;
+mod log;
 mod margin;
 mod network;
 mod outage;

@@ -9,7 +9,7 @@ pub use summary::Prices;
 use summary::{Costs, Miss, Security, Shortage, Violation, VoltageShortage};
 
 use crate::head_start::Start;
-use crate::margin::{Lack, Margins, Needs};
+use crate::margin::{Lack, Margins, Needs, Room};
 use crate::secure::Losses;
 use crate::{AreaSet, Bus, GridState, Outlook, Rules, Transmission, Violations, grouped};
 
@@ -114,6 +114,7 @@ impl Haste {
     pub(crate) fn solve_before(
         self,
         haste: Hurry,
+        cause: &'static str,
         solve: impl FnOnce(Hurry) -> Outcome,
     ) -> Option<Outcome> {
         let own = || {
@@ -122,7 +123,7 @@ impl Haste {
                 .unwrap_or(Self::Cancelled)
         };
         (haste() < self)
-            .then(|| solve(&own))
+            .then(|| crate::log::because(cause, || solve(&own)))
             .filter(|it| haste() < self && it.ending != Ending::Failed)
     }
 }
@@ -175,10 +176,14 @@ pub struct Outcome {
     pub shortages: Vec<Shortage>,
     /// Those of every period and contingency, where the setpoints themselves keep the rating.
     pub(crate) every_shortage: Vec<Shortage>,
+    /// Whether the solve knew of any of those.
+    pub(crate) has_foreseen_shortage: bool,
     /// What each period's branches need, if the solve didn't foresee one of those.
     pub(crate) unforeseen: Vec<Needs>,
     /// The worst for each bus's voltage.
     pub voltage_shortages: Vec<VoltageShortage>,
+    /// By period, the room that its voltages need, if the audit has seen that dispatch already.
+    pub(crate) voltage_needs: Vec<Option<Room>>,
     /// The areas whose sets gave the solve trouble. If it failed, they are the likeliest cause.
     pub doubtful_areas: Vec<usize>,
     /// Whether it has a violation, and haste or its size left further starts to a solve [at leisure](crate::Leads::at_leisure).
@@ -192,6 +197,8 @@ pub struct Outcome {
     pub(crate) start: Option<Start>,
     /// Whether it was found from a [head start](crate::HeadStart).
     pub is_resumed: bool,
+    /// How often the day was solved for it, apart from any rehearsal.
+    pub solves: u64,
     /// Newton steps of the whole day in all solves, and conjugate-gradient rounds within them.
     pub steps: usize,
     pub rounds: usize,

@@ -1,11 +1,15 @@
 //! The optimiser's main loop: step until a schedule and a lower bound are close enough.
 
+use std::sync::Arc;
+
 use grid::Complex;
 
 use crate::day::{Candidate, Day};
 use crate::head_start::Start;
 use crate::incumbent::Incumbent;
 use crate::joint::{Bound, Joint};
+use crate::log::timed;
+use crate::margin::Room;
 use crate::network::PENALTY_LEFT;
 use crate::ramp::Warm;
 use crate::roster::Roster;
@@ -43,6 +47,9 @@ const TAUGHT_GAP: [f64; 2] = [2e-2, 30.0];
 const CALM_GAP: f64 = 3e-5;
 /// Within this multiple of the wanted gap, periods that finish apart leave their reviews until then.
 const LAST_REVIEW: f64 = 3.0;
+
+/// Within this multiple of it, a dispatch shows what room its voltages will need. They are fitted to that once.
+const VOLTAGES_GAP: f64 = 100.0;
 
 /// The most times that they may put off a proof, and that a whole check may put off the end.
 const MOST_REVIEWS: usize = 8;
@@ -93,17 +100,16 @@ pub fn search(
     search.found(&joint)
 }
 
-/// The same from a waypoint, unless it has tried no proof after so many steps.
+/// The same from a waypoint, unless it jams.
 pub fn resume<'a>(
     roster: &'a Roster<'a>,
     mut joint: Joint<'a>,
     incumbent: Incumbent,
-    patience: usize,
+    from: &Start,
     haste: Hurry,
 ) -> Option<Found> {
     let mut search = Search::new(roster, &mut joint, incumbent, true);
-    search.patience = patience;
-    search.review_soon();
+    search.go_on(from);
     search.run(roster.day, &mut joint, haste);
     (!search.is_abandoned).then(|| search.found(&joint))
 }
@@ -112,12 +118,12 @@ pub fn resume<'a>(
 pub fn descend<'a>(
     roster: &'a Roster<'a>,
     mut joint: Joint<'a>,
-    (to_come, patience): (f64, usize),
+    (to_come, from): (f64, &Start),
     haste: Hurry,
 ) -> Option<Start> {
     let mut search = Search::new(roster, &mut joint, Incumbent::new(Candidate::none()), true);
-    (search.to_come, search.patience) = (Some(to_come), patience);
-    search.review_soon();
+    search.to_come = Some(to_come);
+    search.go_on(from);
     search.step_to_proof(&mut joint, FEWEST_WAVE_STEPS, STRAIGHT_MULTIPLE, haste);
     search.start
 }
@@ -134,6 +140,8 @@ struct Search<'a> {
     is_taught: bool,
     finishes_apart: bool,
     is_calm: bool,
+    /// By period, what its voltages' room has been fitted to. It is empty until then.
+    needs: Arc<[Option<Room>]>,
     late_reviews: usize,
     reviews: usize,
     audits: usize,
@@ -183,6 +191,7 @@ impl<'a> Search<'a> {
             is_taught,
             finishes_apart: day.finishes_apart(),
             is_calm: false,
+            needs: Arc::default(),
             late_reviews: 0,
             reviews: 0,
             audits: 0,
@@ -196,8 +205,9 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// New sets move the flows in the first step. On a slow day, a guard that is found broken much later takes ten more.
-    fn review_soon(&mut self) {
+    fn go_on(&mut self, from: &Start) {
+        (self.patience, self.needs) = (from.patience, from.needs.clone());
+        // New sets move the flows in the first step. On a slow day, a guard that is found broken much later takes ten more.
         if self.finishes_apart {
             self.reviewed_gap = self.reviewed_gap.map(|_| f64::INFINITY);
         }
@@ -247,6 +257,7 @@ impl<'a> Search<'a> {
             let start = self
                 .start
                 .insert(Start::new(self.roster, joint, gap, is_early));
+            start.needs = self.needs.clone();
             day.rehearsal.inspect(|it| it.leave(start));
         }
     }
@@ -285,7 +296,9 @@ impl<'a> Search<'a> {
             }
             let allowance = self.incumbent.allowance(joint.cost);
             // There settling takes far longer than the bound, so it waits for one that will do.
-            let bound = self.finishes_apart.then(|| joint.lower_bound(allowance));
+            let bound = self
+                .finishes_apart
+                .then(|| timed("bound", || joint.lower_bound(allowance)));
             let may_wait = halt == Halt::Proof && joint.steps < PATIENT_STEPS[1];
             if may_wait
                 && bound
@@ -296,10 +309,15 @@ impl<'a> Search<'a> {
                 continue;
             }
             let has_time = || !self.incumbent.is_balanced() || pressed() < Haste::Overdue;
-            let Some(found) = joint.settle(&has_time, haste) else {
+            let Some(found) = timed("settling", || joint.settle(&has_time, haste)) else {
                 break;
             };
             let bound = bound.unwrap_or_else(|| joint.lower_bound(allowance));
+            tracing::debug!(
+                gap = found.cost - bound.trusting,
+                allowance,
+                "tried a proof"
+            );
             let is_done = self.incumbent.update(found, bound);
             let is_enough = self.haste > Haste::None && self.incumbent.is_solved();
             let may_end = is_done || is_enough || joint.steps >= self.most_steps();
@@ -323,11 +341,11 @@ impl<'a> Search<'a> {
         if self.reviewed_gap.is_none() {
             return true;
         }
-        let surprises = check_all(day, self.incumbent.best_mut(), haste);
+        let surprises = timed("check", || check_all(day, self.incumbent.best_mut(), haste));
         let surprise: f64 = surprises.iter().sum();
         if surprise > 0.0 && day.finishes_apart() {
             let best = self.incumbent.best_mut();
-            mend_apart(day, best, haste);
+            timed("mending", || mend_apart(day, best, haste));
             if best.periods.iter().all(|it| it.surprise == 0.0) && self.incumbent.is_optimal() {
                 return true;
             }
@@ -374,7 +392,7 @@ impl<'a> Search<'a> {
         if self.late_reviews > 0 {
             joint.defer_collapses();
         }
-        let is_changed = joint.review(self.late_reviews > 2, haste);
+        let is_changed = timed("review", || joint.review(self.late_reviews > 2, haste));
         self.reviews += usize::from(is_changed && wants_proof);
         self.is_calm = !is_changed;
         !is_changed
@@ -409,6 +427,7 @@ impl<'a> Search<'a> {
                 .inspect(|it| self.incumbent.cost_on_plan = *it);
             self.wanted_gap = gap_multiple * self.incumbent.allowance(joint.cost);
             let distance = gap / self.wanted_gap;
+            tracing::debug!(steps, joint.rounds, distance, "stepped");
             if self.has_jammed(steps, gap, distance) {
                 return Halt::Abandoned;
             }
@@ -416,6 +435,9 @@ impl<'a> Search<'a> {
             self.roster.day.rehearsal.inspect(|it| it.note_step());
             if self.to_come.is_some() && distance <= WAYPOINT_GAP {
                 joint.go_no_deeper();
+            }
+            if self.finishes_apart && self.needs.is_empty() && distance <= VOLTAGES_GAP {
+                self.needs = timed("fitting voltages", || joint.fit_voltages()).into();
             }
             if self.is_at_waypoint(joint, gap, distance) {
                 self.leave_start(joint, false);

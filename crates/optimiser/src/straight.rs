@@ -7,6 +7,7 @@ use grid::Complex;
 
 use crate::day::{Candidate, Day};
 use crate::incumbent::Incumbent;
+use crate::log::timed;
 use crate::margin::Margins;
 use crate::network::Bold;
 use crate::ramp::{Chain, Ramps, Warm};
@@ -36,7 +37,7 @@ pub fn solve(
     if !suits(day) || haste() >= Haste::Utmost {
         return None;
     }
-    let (warm, prices) = first_steps(day, haste);
+    let (warm, prices) = timed("first steps", || first_steps(day, haste));
     (haste() < Haste::Cancelled).then_some(())?;
     let prices = unordered.map_or(prices, <[_]>::to_vec);
     let found = search(day, &prices, Incumbent::new(Candidate::none()), warm, haste);
@@ -46,7 +47,7 @@ pub fn solve(
 /// A period's steps on its own cost a fraction of the whole day's.
 fn first_steps<'a>(day: &'a Day<'a>, haste: Hurry) -> (Warm<'a>, Vec<Vec<Complex>>) {
     let is_taught = day.is_taught();
-    let prices = prices_on_plan(day, haste);
+    let prices = timed("prices on plan", || prices_on_plan(day, haste));
     let height = height(day, &prices);
     let mut periods = day.crew.map(0..day.outlooks.len(), |period| {
         let centres = day.flexible.iter().map(|it| (it.site, it.set.centre()));

@@ -36,6 +36,7 @@ struct Args {
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     flexgate_scheduler::grow_heaps_in_large_steps();
+    replayed::log();
     let inputs = Inputs::read(&args.fleet)?;
     let before = replayed::read(&args.fleet, |id| args.before.join(id))?;
     let after = replayed::read(&args.fleet, |id| {

@@ -38,6 +38,7 @@ struct Args {
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     flexgate_scheduler::grow_heaps_in_large_steps();
+    replayed::log();
     let inputs = Inputs::read(&args.fleet)?;
     let fleet = replayed::read(&args.fleet, |id| args.summaries.join(id))?;
     let first = fleet.first().context("the fleet has no areas")?;

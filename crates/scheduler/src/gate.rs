@@ -418,7 +418,7 @@ impl Gate {
         self.metrics.solved_ahead.inc_by(began_ahead.into());
         self.metrics.resumed.inc_by(outcome.is_resumed.into());
         let (cycle, id) = (frozen.cycle.number, schedule.id());
-        tracing::info!(cycle, %id, made_s, published_s, began_ahead, outcome.is_resumed, ?outcome.ending, outcome.steps, outcome.stored_energy_spent, ?outcome.costs, "published");
+        tracing::info!(cycle, %id, made_s, published_s, began_ahead, outcome.is_resumed, ?outcome.ending, outcome.solves, outcome.steps, outcome.stored_energy_spent, ?outcome.costs, "published");
         // How much of the savings is proved is in the line above, and is no fault.
         for alarm in schedule.alarms() {
             tracing::warn!(cycle, "the schedule falls short: it {alarm}");

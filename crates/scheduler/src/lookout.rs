@@ -12,7 +12,7 @@ use optimiser::TEAM;
 use protocol::Client;
 use summary::{Basis, Quality};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Clock;
 use crate::inputs::InputReader;
@@ -31,6 +31,11 @@ const SLOW_FETCH: Duration = Duration::from_secs(1);
 /// With a clock, it solves in the last stretch before the gate. Any sooner, areas would still change.
 /// That is this long, or this multiple of the last solve.
 const LAST_STRETCH: (Duration, u32) = (Duration::from_secs(5), 2);
+/// A slow day's solve also waits until no summary has come for this long, if any is awaited. Each would stop it,
+/// while a rehearsal keeps its work.
+const QUIET: Duration = Duration::from_secs(2);
+/// A gate is near from so long before it.
+const NEAR: Duration = Duration::from_secs(90);
 
 pub struct Lookout {
     pub client: Client,
@@ -49,6 +54,7 @@ impl Lookout {
         let mut seen = self.client.overview().await?;
         let (mut areas, mut to_come) = (BTreeMap::new(), BTreeSet::new());
         let (mut recalled, mut was_due) = (None, false);
+        let mut quiet_from = Instant::now();
         let mut is_eager = self.is_eager.clone();
         let mut inputs = self.solver.deliveries.changes();
         loop {
@@ -58,10 +64,14 @@ impl Lookout {
                     true => to_come.insert(status.area.clone()),
                     false => to_come.remove(&status.area),
                 };
-                match status.standing {
+                let basis = status.basis;
+                let last = match status.standing {
                     Standing::Retired => areas.remove(&status.area),
                     _ => areas.insert(status.area.clone(), frozen(status)),
                 };
+                if last.is_none_or(|it| it.basis != basis) {
+                    quiet_from = Instant::now() + QUIET;
+                }
             }
             self.solver.deliveries.judge_by(InputReader {
                 areas: Some(Arc::new(areas.keys().cloned().collect())),
@@ -81,13 +91,16 @@ impl Lookout {
                 areas: areas.clone(),
             };
             (self.standing).send_replace((!is_open).then(|| frozen.clone()));
+            let shared = self.solver.deliveries.shared();
+            let is_slow = shared.inputs().is_ok_and(|it| it.is_slow_to_solve());
+            let awaits_quiet = is_ripe && is_slow && awaited > 0 && Instant::now() < quiet_from;
+            let may_solve = is_ripe && !awaits_quiet;
             if is_open {
-                let time = is_ripe.then(|| Clock::solve_time(self.clock.as_ref()));
+                let time = may_solve.then(|| Clock::solve_time(self.clock.as_ref()));
                 self.solver.expect(&frozen, time);
             }
-            let shared = self.solver.deliveries.shared();
             (self.metrics.solving_ahead)
-                .set((is_open && is_ripe && shared.inputs().is_ok()).into());
+                .set((is_open && may_solve && shared.inputs().is_ok()).into());
             let now = (seen.cycle.number, shared.version.version);
             if let Ok(inputs) = shared.inputs()
                 && recalled.replace(now) != Some(now)
@@ -106,7 +119,8 @@ impl Lookout {
             // A rehearsal should begin with every summary that has come.
             let was_due = std::mem::replace(&mut was_due, due.is_some());
             let is_first = due.is_some() && !was_due;
-            let effort = match (is_ripe || !is_open, *is_eager.borrow()) {
+            let is_gate_near = self.is_gate_near(&seen.cycle).await;
+            let effort = match (may_solve || !is_open, is_ripe || *is_eager.borrow()) {
                 // The standby has time to prepare while it waits to hear that the other is gone.
                 (false, false) => Effort::Fetch,
                 (false, true) if awaited > TEAM && !is_first => Effort::FullTeams,
@@ -129,6 +143,7 @@ impl Lookout {
                     frozen,
                     sets,
                     to_come: to_come.clone(),
+                    is_gate_near,
                 });
                 anyhow::Ok(())
             };
@@ -141,8 +156,16 @@ impl Lookout {
                 changes = self.client.watch_changes(seen.revision) => seen = changes?,
                 Ok(()) = is_eager.changed() => {}
                 Ok(()) = inputs.changed() => {}
+                () = sleep_until(quiet_from), if awaits_quiet => {}
                 () = self.time.sleep_until(stretch.unwrap_or(Timestamp::MAX)) => {}
             }
+        }
+    }
+
+    async fn is_gate_near(&self, cycle: &Cycle) -> bool {
+        match &self.clock {
+            Some(clock) => clock.closes(cycle) - NEAR <= self.time.now().await,
+            None => true,
         }
     }
 

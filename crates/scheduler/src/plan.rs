@@ -16,7 +16,7 @@ use crate::enrolment::{fault, flaw, watching};
 use crate::ordered::within_orders;
 use crate::punctual::Stopgap;
 use crate::sets::Sets;
-use crate::supplies::{self, Probe, Supplies, spare_later_periods};
+use crate::supplies::{self, Probe, Supplied, Supplies, spare_later_periods};
 use crate::{Earlier, Inputs, desk, listings, misses, unheeded};
 
 /// Every replica keeps every schedule, so no more than this of the grid's own is published.
@@ -100,7 +100,7 @@ pub fn stopgap(
     .ok()
 }
 
-type Solve<'a> = &'a dyn Fn(&[Outlook], &[Area], Outline) -> Outcome;
+type Solve<'a> = &'a dyn Fn(&[Outlook], &[Area], Outline, Hurry) -> Outcome;
 type Optimise = fn(&Leads, &Transmission, &Rules, &[Outlook], &[Area], usize, Hurry) -> Outcome;
 
 fn plan_with(
@@ -113,7 +113,7 @@ fn plan_with(
     haste: Hurry,
 ) -> anyhow::Result<Plan> {
     let rules = inputs.rules(frozen.cycle.start, earlier);
-    let solve = |outlooks: &[Outlook], areas: &[Area], outline: Outline| {
+    let solve = |outlooks: &[Outlook], areas: &[Area], outline: Outline, haste: Hurry| {
         let placed = frozen.areas.values().zip(&outline).filter(|it| it.1.1);
         let placed = Vec::from_iter(placed.map(|it| it.0));
         let telling =
@@ -150,7 +150,7 @@ fn plan_by(
     (threads, haste): (usize, Hurry),
 ) -> anyhow::Result<Plan> {
     let periods = frozen.cycle.periods as usize;
-    let mut outlooks = inputs.outlooks(frozen.cycle.start, periods)?;
+    let outlooks = inputs.outlooks(frozen.cycle.start, periods)?;
     // For each area, its set unless it is on fallback, or why that can't be used.
     let (mut parts, mut usable) = (Vec::new(), Vec::new());
     for (id, area) in &frozen.areas {
@@ -183,22 +183,43 @@ fn plan_by(
     };
     let sets = sets_of(&usable);
     supplies.settle_each_bus(|index| sets[index].is_some());
-    if let Some(probe) = probe.filter(|_| supplies.may_clash()) {
-        let mut prepared = AreaSet::first_periods(sets.iter().flatten().copied()).into_iter();
-        let firsts = Vec::from_iter(sets.iter().map(|it| it.and_then(|_| prepared.next()?.ok())));
-        let firsts = Vec::from_iter(firsts.iter().map(Option::as_ref));
-        let solve = |it: &Supplies, threads: usize| {
-            probe(
-                &outlooks[..1],
-                &connect(inputs, frozen, &parts, &firsts, it).1,
-                threads,
-                haste,
-            )
+    let solve = |sets: &[Option<&AreaSet>], usable: &[_], day: &Supplied, haste: Hurry| {
+        let (connected, areas) = connect(inputs, frozen, &parts, sets, &day.supplies);
+        let mut outline = Outline::from_iter(parts.iter().enumerate().map(|(index, part)| {
+            match cause_to_drop(&usable[index], day.supplies.cause(index)) {
+                Some(_) => (UNUSABLE, false),
+                None => (part.basis, false),
+            }
+        }));
+        connected.iter().for_each(|&index| outline[index].1 = true);
+        (connected, solve(&day.outlooks, &areas, outline, haste))
+    };
+    let (mut day, mut solved) = (Supplied { supplies, outlooks }, None);
+    if let Some(probe) = probe.filter(|_| day.supplies.may_clash()) {
+        let settle = |day: &mut Supplied, probe: Probe| {
+            let Supplied { supplies, outlooks } = day;
+            let mut prepared = AreaSet::first_periods(sets.iter().flatten().copied()).into_iter();
+            let firsts =
+                Vec::from_iter(sets.iter().map(|it| it.and_then(|_| prepared.next()?.ok())));
+            let firsts = Vec::from_iter(firsts.iter().map(Option::as_ref));
+            let solve = |it: &Supplies, threads: usize| {
+                let areas = connect(inputs, frozen, &parts, &firsts, it).1;
+                probe(&outlooks[..1], &areas, threads, haste)
+            };
+            if supplies.settle_first_period(solve, |index| sets[index].is_some(), haste)
+                && periods > 1
+            {
+                let areas = connect(inputs, frozen, &parts, &sets, supplies).1;
+                spare_later_periods(outlooks, &areas, &inputs.grid, probe, haste);
+            }
         };
-        if supplies.settle_first_period(solve, |index| sets[index].is_some(), haste) && periods > 1
-        {
-            let areas = connect(inputs, frozen, &parts, &sets, &supplies).1;
-            spare_later_periods(&mut outlooks, &areas, &inputs.grid, probe, haste);
+        match inputs.is_slow_to_solve() {
+            true => {
+                solved = day.settle_beside((settle, probe), haste, |day, haste| {
+                    solve(&sets, &usable, day, haste)
+                })
+            }
+            false => settle(&mut day, probe),
         }
     }
     // A poor plan, while the day is solved without the areas that may have spoilt it.
@@ -206,15 +227,10 @@ fn plan_by(
     loop {
         let sets = sets_of(&usable);
         let is_flexible = |index: usize| sets[index].is_some();
-        let (connected, areas) = connect(inputs, frozen, &parts, &sets, &supplies);
-        let mut outline = Outline::from_iter(parts.iter().enumerate().map(|(index, part)| {
-            match cause_to_drop(&usable[index], supplies.cause(index)) {
-                Some(_) => (UNUSABLE, false),
-                None => (part.basis, false),
-            }
-        }));
-        connected.iter().for_each(|&index| outline[index].1 = true);
-        let mut outcome = solve(&outlooks, &areas, outline);
+        let (connected, mut outcome) = solved
+            .take()
+            .unwrap_or_else(|| solve(&sets, &usable, &day, haste));
+        let Supplied { supplies, outlooks } = &mut day;
         if let Some(poor) = poor.take_if(|it| !outcome.mends(&it.outcome)) {
             return Ok(poor);
         }
@@ -259,7 +275,7 @@ fn plan_by(
                 .map(|(part, set)| (part, part.basis.version().and(*set).map(Arc::as_ref)));
             let day = (inputs, frozen.cycle.start);
             let plan = Plan {
-                desk: desk::gather(day, &outlooks, &Vec::from_iter(areas), &outcome),
+                desk: desk::gather(day, outlooks, &Vec::from_iter(areas), &outcome),
                 sets: whole.iter().map(|it| it.cloned()).collect(),
                 parts,
                 outcome,

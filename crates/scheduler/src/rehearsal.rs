@@ -1,7 +1,7 @@
 //! Gives each gate's solve a [head start](HeadStart) while summaries are still coming in.
 //!
 //! A day whose solve is slow is rehearsed as soon as it is known, and then takes in each wave of summaries.
-//! With no clock, the gate may close at any moment, so a wave doesn't wait for the rehearsal's end.
+//! If the gate is near, or has no clock, a wave doesn't wait for the rehearsal's end.
 //! Any other day waits for its last few, since its solve goes too deep to take in many, and areas may need the cores until then.
 
 use std::collections::BTreeSet;
@@ -31,6 +31,8 @@ const FEWEST_AREAS: usize = 32;
 const LAST_SHARE: f64 = 0.125;
 /// A wave is at least this share of all areas.
 const WAVE_SHARE: f64 = 0.1;
+/// On a slow day it may also be the first share of those that were still to come, if that is the second share of all.
+const LAST_WAVE_SHARES: [f64; 2] = [0.5, 0.005];
 /// Work that is under way is stopped if the plans change by this share of their size.
 const NEW_PLANS: f64 = 0.03;
 /// A storm's plans come together. A slow day waits until none has come for the first time, or else for the second.
@@ -42,7 +44,6 @@ pub struct Rehearsals {
     recall: Arc<Recall>,
     leads: Arc<Leads>,
     threads: usize,
-    has_clock: bool,
     view: watch::Sender<Option<Arc<View>>>,
     latest: Mutex<Latest>,
 }
@@ -55,6 +56,8 @@ pub struct View {
     pub to_come: BTreeSet<String>,
     /// Only if a rehearsal is due.
     pub inputs: Option<Arc<Inputs>>,
+    /// Whether the gate may close before a slow day's rehearsal could end.
+    pub is_gate_near: bool,
 }
 
 #[derive(Default)]
@@ -65,6 +68,8 @@ struct Latest {
     is_wanted: Arc<()>,
     /// The view that was the latest when the gate's own solve began.
     overtaken: Weak<View>,
+    /// Whether that stopped work which was under way.
+    was_cut_short: bool,
 }
 
 struct Given {
@@ -74,13 +79,12 @@ struct Given {
 }
 
 impl Rehearsals {
-    pub fn new(recall: Arc<Recall>, leads: Arc<Leads>, threads: usize, has_clock: bool) -> Self {
+    pub fn new(recall: Arc<Recall>, leads: Arc<Leads>, threads: usize) -> Self {
         let (view, latest) = Default::default();
         Self {
             recall,
             leads,
             threads,
-            has_clock,
             view,
             latest,
         }
@@ -99,7 +103,7 @@ impl Rehearsals {
     /// Stops any work until the next view, and gives what it has left for this cycle.
     pub fn end(&self, frozen: &Frozen) -> Arc<HeadStart> {
         let mut latest = self.latest();
-        latest.is_wanted = Arc::default();
+        latest.was_cut_short |= Arc::weak_count(&std::mem::take(&mut latest.is_wanted)) > 0;
         latest.overtaken = self
             .view
             .borrow()
@@ -164,11 +168,10 @@ impl Rehearsals {
         let last = latest.given.as_ref().filter(|it| it.is_same_day(&given));
         let is_as_planned =
             |it: &&Arc<Given>| change_of_plans(&it.guesses, &given.guesses) < NEW_PLANS;
-        let has_no_time = !self.has_clock && given.inputs.is_slow_to_solve();
+        let is_slow = given.inputs.is_slow_to_solve();
+        let has_no_time = view.is_gate_near && is_slow;
         let may_stop = work.is_none() || has_no_time && latest.head_start.is_past_waypoint();
-        let is_wave = |it: &Arc<Given>| {
-            given.news_since(it) as f64 >= WAVE_SHARE * given.guesses.len() as f64
-        };
+        let is_wave = |it: &Arc<Given>| is_slow && latest.was_cut_short || given.is_wave_after(it);
         if latest.overtaken.ptr_eq(&Arc::downgrade(view))
             || last
                 .filter(is_as_planned)
@@ -182,6 +185,7 @@ impl Rehearsals {
         }
         let (given, head_start) = (Arc::new(given), latest.head_start.clone());
         (latest.given, latest.is_wanted) = (Some(given.clone()), Arc::default());
+        latest.was_cut_short = false;
         let (is_wanted, before) = (Arc::downgrade(&latest.is_wanted), work.take());
         let (recall, leads, threads) = (self.recall.clone(), self.leads.clone(), self.threads);
         *work = Some(tokio::spawn(async move {
@@ -216,11 +220,20 @@ impl Given {
             && self.frozen.areas.keys().eq(other.frozen.areas.keys())
     }
 
-    /// How many areas now have another set, or none.
-    fn news_since(&self, last: &Self) -> usize {
+    /// Whether enough areas now have another set, or none.
+    fn is_wave_after(&self, last: &Self) -> bool {
         let each = self.guesses.iter().zip(&last.guesses);
-        each.filter(|(own, last)| own.set().map(Arc::as_ptr) != last.set().map(Arc::as_ptr))
-            .count()
+        let news =
+            each.filter(|(own, last)| own.set().map(Arc::as_ptr) != last.set().map(Arc::as_ptr));
+        let (news, all) = (news.count() as f64, self.guesses.len() as f64);
+        let of_the_last =
+            (LAST_WAVE_SHARES[0] * last.stand_ins() as f64).max(LAST_WAVE_SHARES[1] * all);
+        news >= WAVE_SHARE * all || self.inputs.is_slow_to_solve() && news >= of_the_last
+    }
+
+    fn stand_ins(&self) -> usize {
+        let each = self.guesses.iter();
+        each.filter(|it| matches!(it, Guess::StandIn(..))).count()
     }
 
     /// Returns whether it was a whole rehearsal.
@@ -237,6 +250,7 @@ impl Given {
         };
         let _claim = crate::spare_time::CORES.claim();
         let (inputs, cycle) = (&self.inputs, &self.frozen.cycle);
+        let _span = tracing::info_span!("rehearsal", cycle = cycle.number).entered();
         let Ok(outlooks) = inputs.outlooks(cycle.start, cycle.periods as usize) else {
             return false;
         };
@@ -258,11 +272,7 @@ impl Given {
             areas: &self.areas(&sets),
             most_threads,
         };
-        let stand_ins = self
-            .guesses
-            .iter()
-            .filter(|it| matches!(it, Guess::StandIn(..)))
-            .count();
+        let stand_ins = self.stand_ins();
         let (began, to_come) = (
             Instant::now(),
             stand_ins as f64 / self.guesses.len().max(1) as f64,

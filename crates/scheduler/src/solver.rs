@@ -73,7 +73,7 @@ impl Solver {
         Self {
             deliveries,
             cache,
-            rehearsals: Rehearsals::new(recall.clone(), leads.clone(), threads, has_deadline),
+            rehearsals: Rehearsals::new(recall.clone(), leads.clone(), threads),
             drafts: drafts::Latest::default(),
             recall,
             threads,
@@ -185,6 +185,7 @@ impl Solver {
             }
             spawn_blocking(move || {
                 let _claim = crate::spare_time::CORES.claim();
+                let _span = tracing::info_span!("solve", cycle).entered();
                 let is_first = std::cell::Cell::new(true);
                 let solve = |haste: Hurry| match &given {
                     Ok((sets, earlier)) => {

@@ -82,6 +82,42 @@ pub fn add_island(
     try_trips(given, &mut sweep, others, has_time, all);
 }
 
+/// The MVA that the worst miss adds to each pair of a contingency and a place, if it adds any. Takes their loadings with none.
+pub fn room_after_trips(
+    point: &Point,
+    sweep: &mut Sweep,
+    stated: &Stated,
+    pairs: BTreeMap<(usize, usize), f64>,
+) -> Vec<((usize, usize), f64)> {
+    let Some(stated) = (!pairs.is_empty())
+        .then(|| stated.on_island(point))
+        .flatten()
+    else {
+        return Vec::new();
+    };
+    // With no room to spare, any miss strains it.
+    let pairs = Vec::from_iter(pairs.into_iter().map(|((trip, place), planned)| Strain {
+        place,
+        contingency: Some(trip),
+        planned,
+        worst: planned,
+        rating: planned,
+    }));
+    let (misses, mut all) = (
+        Misses::new(point, &stated, &Outage::default()),
+        Strains::default(),
+    );
+    try_trips(
+        (point, &stated, &misses),
+        sweep,
+        pairs.iter(),
+        &|| true,
+        &mut all,
+    );
+    let room = |it: Strain| Some(((it.contingency?, it.place), it.worst - it.planned));
+    Vec::from_iter(all.found.into_iter().filter_map(room))
+}
+
 /// A strain whose `worst` is still an estimate, and the power flow that settles it.
 type Doubtful<'a> = (Strain, Option<Trial<'a>>);
 

@@ -10,7 +10,7 @@ mod screen;
 mod stated;
 mod voltages;
 
-pub use branches::{Strain, Strains};
+pub use branches::{Strain, Strains, room_after_trips};
 pub use screen::Screened;
 pub use stated::{Site, Stated, of_loads};
 

@@ -77,6 +77,11 @@ impl Stated {
         }
     }
 
+    /// The sum of the largest that each bus's may be, in MVA.
+    pub fn size(&self) -> f64 {
+        self.sites.iter().map(Site::size).sum()
+    }
+
     /// The least and the most MW in all.
     pub(super) fn range(&self) -> [f64; 2] {
         [-1.0, 1.0].map(|sign: f64| {

@@ -1,6 +1,7 @@
 //! Where a rehearsal had got to and what it had chosen, and the solve that goes on from there.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use grid::Complex;
 
@@ -14,7 +15,9 @@ use crate::day::{Candidate, Day};
 use crate::direction::hold_to_one_way;
 use crate::incumbent::Incumbent;
 use crate::joint::{Joint, Waypoint};
-use crate::margin::{Lack, Margins, Voltages, foreseen, margins};
+use crate::log::{self, no_head_start, timed};
+use crate::margin::voltage::{fitted, refitted};
+use crate::margin::{Lack, Margins, Room, Voltages, foreseen, margins};
 use crate::roster::Roster;
 use crate::search::{descend, resume};
 use crate::secure::{Memory, Watch, check_all, discount_limits, has_carried_limits, mend};
@@ -45,11 +48,13 @@ pub struct Start {
     /// The latest dispatch, and what each period's watch had learnt by then.
     pub(super) states: Arc<[GridState]>,
     pub(super) memories: Arc<[Option<Memory>]>,
+    /// By period, the room that the latest dispatch's voltages needed. It is empty if that was too early to tell.
+    pub needs: Arc<[Option<Room>]>,
     pub(super) has_carried_limits: bool,
     /// New sets come in at this multiple of its barrier.
     pub(super) softness: f64,
     /// The steps after which a solve from here is given up.
-    pub(super) patience: usize,
+    pub patience: usize,
     pub(super) standard: Option<Arc<Standard>>,
 }
 
@@ -64,6 +69,7 @@ impl Start {
             worths: [worths.collect()].into(),
             states: joint.states().into(),
             memories: memories(day),
+            needs: Arc::default(),
             has_carried_limits: has_carried_limits(day.model.grid, day.model.rules),
             softness: (ARRIVAL_GAP / gap).max(LEAST_SOFTNESS),
             patience: if is_early {
@@ -80,6 +86,7 @@ impl Start {
         Self {
             states: schedule.periods.iter().map(|it| it.state.clone()).collect(),
             memories: memories(day),
+            needs: (schedule.periods.iter().map(|it| it.voltage_needs.clone())).collect(),
             patience: self.patience.max(patience(day, steps)),
             ..self
         }
@@ -103,10 +110,11 @@ impl Start {
             if !self.setting.is_slow {
                 return self.hovered(&mut joint, HOVERING_STEPS[0], haste);
             }
-            let deeper = descend(&roster, joint, (to_come, self.patience), haste)?;
+            let deeper = descend(&roster, joint, (to_come, &self), haste)?;
             Some(Self {
                 waypoint: deeper.waypoint,
                 memories: deeper.memories,
+                needs: deeper.needs,
                 patience: if self.is_early() {
                     deeper.patience
                 } else {
@@ -120,9 +128,9 @@ impl Start {
     /// A schedule with no violation, if one solve finds it soon. If it is as good as the rehearsal's, also the room that that lacked.
     pub fn finish(&self, task: Attempts, haste: Hurry) -> Option<(Outcome, Option<Lack>)> {
         let problem = task.problem;
-        let mut margins = self.margins(problem)?;
-        // So early a dispatch says less of the room that will be needed than the plans' does.
-        if self.is_early() && self.setting.is_slow {
+        let mut margins = timed("margins", || self.margins(problem))?;
+        // So early a dispatch says less of the room that other misses will need than the plans' does.
+        if self.is_early() && self.setting.is_slow && !self.has_misses_like(&margins) {
             margins = foreseen(problem, haste);
         }
         let outcome = self.solve(task, &margins, haste)?;
@@ -149,6 +157,7 @@ impl Start {
         let problem @ Problem {
             grid, rules, areas, ..
         } = task.problem;
+        let began = Instant::now();
         let mut outcome = self.on_day(problem, margins, task.leads, |day| {
             // The plans have watches of their own, since they would fit the day's guards to themselves.
             let plans = (!straight::suits(day)).then(|| {
@@ -159,12 +168,16 @@ impl Start {
             });
             let incumbent = Incumbent::new(plans.clone().unwrap_or_else(Candidate::none));
             let roster = self.roster(day);
-            let mut joint = Joint::resumed(&roster, &self.waypoint, self.softness);
+            let mut joint = timed("catching up", || {
+                Joint::resumed(&roster, &self.waypoint, self.softness)
+            });
             let own = match task.rehearsal {
                 Some(_) => self.hovered(&mut joint, HOVERING_STEPS[1], haste)?,
                 None => self.clone(),
             };
-            let mut found = resume(&roster, joint, incumbent, self.patience, haste)?;
+            let mut found = resume(&roster, joint, incumbent, self, haste).or_else(|| {
+                (haste() < Haste::Cancelled).then(|| no_head_start("its steps jammed"))?
+            })?;
             let own = found.start.take().unwrap_or(own);
             found.start = (straight::suits(day) && day.has_margins()).then(|| Self {
                 setting: Setting::of(day).into(),
@@ -180,6 +193,7 @@ impl Start {
         let mut outlooks = Vec::from_iter(problem.outlooks.iter().map(Conditions::from));
         let is_wasteful = hold_to_one_way(grid, &mut outlooks, &outcome.periods);
         outcome.is_resumed = true;
+        log::solved(task.leads, "a waypoint", began, &outcome);
         // Only a solve from nothing finds limits afresh, and without them the bound may say nothing.
         let is_limited = discount_limits(grid, rules, &mut outcome) && haste() == Haste::None;
         let is_lawful = outcome.ending != Ending::Failed && outcome.violations.is_none();
@@ -228,25 +242,47 @@ impl Start {
             areas,
             ..
         } = problem;
-        self.setting.has_equipment_of(problem).then_some(())?;
+        if !self.setting.has_equipment_of(problem) {
+            return no_head_start("the equipment has changed");
+        }
         Crew::with(problem.useful_threads(), |crew| {
             let plain = Vec::from_iter(outlooks.iter().map(Conditions::from));
             let day = Day::new(crew, grid, rules, &plain, areas, 1.0);
-            (self.has_few_changes(&day) && self.setting.is_much_like(&day)).then_some(())?;
+            if !self.has_few_changes(&day) {
+                return no_head_start("too many areas have changed");
+            }
+            if !self.setting.is_much_like(&day) {
+                return no_head_start("the plans or the loads have changed too much");
+            }
             let (all, earlier) = (
                 margins(crew, grid, rules, outlooks, areas),
                 &self.setting.outlooks,
             );
             let has_room = earlier.iter().any(|it| it.margins.has_voltages());
-            let needs =
-                has_room.then(|| Voltages(problem).needs(crew, &Vec::from_iter(&*self.states)));
+            // A slow day mends what its voltages still lack as it settles.
+            let needs = match has_room && !(self.setting.is_slow && self.has_misses_like(&all)) {
+                true => {
+                    let states = Vec::from_iter(self.states.iter().enumerate());
+                    let found = Voltages(problem).needs(crew, &states);
+                    found.into_iter().map(Some).collect()
+                }
+                false => self.needs.clone(),
+            };
+            let rule = if self.setting.is_slow {
+                fitted
+            } else {
+                refitted
+            };
             Some(crew.map(all.into_iter().enumerate(), |(period, own)| {
-                own.with_choices_of(
-                    &earlier[period].margins,
-                    needs.as_ref().map(|it| &it[period][..]),
-                )
+                let needs = needs.get(period).and_then(Option::as_deref);
+                own.with_choices_of(&earlier[period].margins, needs, rule)
             }))
         })
+    }
+
+    fn has_misses_like(&self, margins: &[Margins]) -> bool {
+        let mut each = margins.iter().zip(&self.setting.outlooks);
+        each.all(|(own, earlier)| own.has_misses_like(&earlier.margins))
     }
 
     fn has_few_changes(&self, day: &Day) -> bool {

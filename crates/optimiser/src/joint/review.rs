@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Joint;
 use crate::Hurry;
+use crate::margin::voltage::{Room, fitted, needs_of_period};
 
 /// So many periods may be followed before another cycle can mend them.
 const IMMINENT: usize = 2;
@@ -36,6 +37,18 @@ impl Joint<'_> {
             it.grid.review(outlook, &others, haste).is_changed
         });
         changes.contains(&true)
+    }
+
+    /// Fits the room that its voltages keep to what they need where it is now. Returns that, by period.
+    pub fn fit_voltages(&mut self) -> Vec<Option<Room>> {
+        let day = self.roster.day;
+        let given = (day.model.grid, day.model.rules);
+        day.crew.map(&mut self.periods.all, |it| {
+            let outlook = Some(&day.outlooks[it.index]).filter(|it| it.margins.has_voltages())?;
+            let needs = needs_of_period(given, outlook, &it.grid.state());
+            it.grid.keep_room(&needs, fitted);
+            Some(needs)
+        })
     }
 
     /// Takes the MVA by which each period's are newly broken.

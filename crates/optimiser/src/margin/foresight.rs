@@ -38,22 +38,26 @@ pub fn foreseen(problem: Problem, haste: Hurry) -> Vec<Margins> {
             let mut bold = Bold::new(&day.model, outlook, exchanges, 0.0);
             bold.approach(PLANS_GAP, haste).then(|| bold.period.state())
         });
-        let nearest =
-            |period: usize| states[((period + stride / 2) / stride).min(states.len() - 1)].as_ref();
+        let rank = |period: usize| ((period + stride / 2) / stride).min(states.len() - 1);
+        let solved = states.iter().enumerate();
+        let solved = solved.map(|(rank, it)| Some((rank * stride, it.as_ref()?)));
         let voltages = Voltages(problem);
         let rooms = (straight::suits(&day) && voltages.may_be_missed())
-            .then(|| (0..all.len()).map(nearest).collect::<Option<Vec<_>>>())
+            .then(|| solved.collect::<Option<Vec<_>>>())
             .flatten()
             .map(|states| voltages.needs(crew, &states));
         crew.map(all.iter().enumerate(), |(period, margins)| {
-            let mut margins = match nearest(period) {
+            let mut margins = match &states[rank(period)] {
                 Some(it) => {
                     margins.widened(&margins.needs_at((grid, rules), &outlooks[period], it))
                 }
                 None => margins.clone(),
             };
             if let Some(rooms) = &rooms {
-                margins.voltages = voltage::foreseen(&rooms[period]);
+                let [own, solved] =
+                    [period, rank(period) * stride].map(|it| all[it].stated().size());
+                let share = if solved > 0.0 { own / solved } else { 1.0 };
+                margins.voltages = voltage::foreseen(&rooms[rank(period)], share);
             }
             margins
         })

@@ -8,6 +8,7 @@ use summary::Trouble;
 use super::{Margin, Margins};
 use crate::conditions::Conditions;
 use crate::least::{Effort, is_as_lawful, is_more_secure};
+use crate::log::because;
 use crate::network::CLEAR_SHARE;
 use crate::secure::{gravity, unsecured_before};
 use crate::transmission::SECURE;
@@ -39,14 +40,17 @@ pub fn where_harmless(
     if first.is_none() && haste() > Haste::None {
         let bare = without(haste);
         let with = |haste: Hurry| solve(&margins, Effort::Trial, haste);
-        let with =
-            (!bare.every_shortage.is_empty()).then(|| Haste::Spent.solve_before(haste, with));
+        let with = (!bare.every_shortage.is_empty())
+            .then(|| Haste::Spent.solve_before(haste, "haste had left the room out", with));
         return (with
             .flatten()
             .filter(|it| harmed_periods(it, &bare).is_empty()))
         .unwrap_or(bare);
     }
     let mut last = first.unwrap_or_else(|| solve(&margins, Effort::Trial, haste));
+    if haste() == Haste::Cancelled {
+        return last;
+    }
     let is_balanced = last.ending != Ending::Failed;
     // A large grid is seldom secure against everything, and isn't solved again unless the last cycle secured more.
     let known = match grid.is_large() {
@@ -60,9 +64,10 @@ pub fn where_harmless(
     if is_balanced && (last.violations.is_none() && is_as_secure || last.is_only_flooded()) {
         return last;
     }
+    let cause = "room may have cost a limit or a contingency";
     let bare = match is_balanced {
-        true => Haste::Overdue.solve_before(haste, without),
-        false => Some(without(haste)),
+        true => Haste::Overdue.solve_before(haste, cause, without),
+        false => Some(because(cause, || without(haste))),
     };
     let Some(bare) = bare else {
         return last;
@@ -96,7 +101,8 @@ pub fn where_harmless(
         }
         let again = |haste: Hurry| solve(&margins, Effort::Full, haste);
         let is_any_left = margins.iter().any(Margins::exist);
-        let next = is_any_left.then(|| Haste::Some.solve_before(haste, again));
+        let next =
+            is_any_left.then(|| Haste::Some.solve_before(haste, "some room must give way", again));
         let Some(next) = next.flatten() else {
             break;
         };

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use super::sums::ALLOWANCE;
 use super::{Margin, Margins, Needs};
+use crate::audit::Stated;
 use crate::audit::of_loads;
 use crate::outage::{Point, Topology};
 use crate::{GridState, Outlook, Rules, Transmission};
@@ -58,6 +59,7 @@ pub struct Misses {
     /// For each of them, the generators' buses and full shares.
     pub weights: Arc<[Vec<(usize, f64)>]>,
     pub are_loads_independent: bool,
+    pub stated: Stated,
 }
 
 impl Exposure {

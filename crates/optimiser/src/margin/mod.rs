@@ -11,7 +11,7 @@ mod room;
 mod shortage;
 mod sums;
 mod sway;
-mod voltage;
+pub mod voltage;
 
 pub use foresight::foreseen;
 pub use give_way::where_harmless;
@@ -20,7 +20,7 @@ pub use room::{Lack, is_harmed_by_room, with_room};
 pub use shortage::{Needs, Shortages, shortages, worst_by_branch};
 pub use sums::{margins, stated};
 pub use sway::Sway;
-pub use voltage::{Voltages, worst_by_bus};
+pub use voltage::{Room, Voltages, worst_by_bus};
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +29,7 @@ use grid::Complex;
 
 use self::headroom::Misses;
 use crate::GridState;
+use crate::audit::Stated;
 use crate::outage::{Pair, apply};
 use crate::transmission::Branch;
 
@@ -36,6 +37,8 @@ use crate::transmission::Branch;
 const MOST_SHARE: f64 = 0.9;
 /// A solve keeps this multiple of a need that changes a little with the schedule.
 const SLACK: f64 = 1.1;
+/// Misses are alike if their sums differ by no more than this share.
+const LIKE_MISSES: f64 = 0.1;
 
 /// What misses may add to a power, in MVA: a box, widened by a disc. It is off centre where they mostly go one way,
 /// so a branch that the sun fills keeps no room for less sun.
@@ -177,13 +180,13 @@ impl Margins {
     }
 
     /// What the solve keeps under this bus's voltage and over it, within this range.
-    pub fn of_voltage(&self, bus: usize, [low, high]: [f64; 2]) -> [f64; 2] {
-        let room = self.voltages.get(bus).copied().unwrap_or_default();
-        let most = MOST_SHARE * (high - low).max(0.0);
-        match room[0] + room[1] {
-            sum if sum > most => room.map(|it| it * most / sum),
-            _ => room,
-        }
+    pub fn of_voltage(&self, bus: usize, range: [f64; 2]) -> [f64; 2] {
+        voltage::capped(self.voltages.get(bus).copied().unwrap_or_default(), range)
+    }
+
+    /// What the areas may miss, by bus.
+    pub fn stated(&self) -> &Stated {
+        &self.misses.stated
     }
 
     pub fn kept(&self, place: usize) -> Margin {
@@ -254,17 +257,31 @@ impl Margins {
         !self.voltages.is_empty()
     }
 
-    /// Keeps as much for headroom and audits as `earlier` did, gives up what that did, and keeps room for the voltages' `needs` if that kept any.
-    pub fn with_choices_of(mut self, earlier: &Self, needs: Option<&[[f64; 2]]>) -> Self {
+    /// Whether the areas may miss about as much in all, so that the voltages need about the same room.
+    pub fn has_misses_like(&self, other: &Self) -> bool {
+        let [own, other] = [self, other].map(|it| it.stated().size());
+        (own - other).abs() <= LIKE_MISSES * other
+    }
+
+    /// Keeps as much for headroom and audits as `earlier` did, gives up what that did, and keeps its room in voltages, refitted to any `needs`.
+    pub fn with_choices_of(
+        mut self,
+        earlier: &Self,
+        needs: Option<&[[f64; 2]]>,
+        rule: voltage::Rule,
+    ) -> Self {
         let each = self.needed.iter().enumerate().map(|(place, own)| {
             let plain = earlier.misses.branches.get(place).map(|it| it.margin);
             own.swept(plain.unwrap_or_default().short_of(earlier.needed(place)))
         });
         self.needed = each.collect();
         self.after_trips = earlier.after_trips.clone();
-        if let Some(needs) = needs.filter(|_| earlier.has_voltages()) {
-            self.voltages = voltage::refitted(&earlier.voltages, needs);
-        }
+        self.voltages = match needs {
+            Some(needs) => (earlier.voltages.iter().zip(needs))
+                .map(|(kept, need)| rule(*kept, *need))
+                .collect(),
+            None => earlier.voltages.clone(),
+        };
         self.giving_way_as(earlier)
     }
 

@@ -60,7 +60,14 @@ pub fn with_room(
             break;
         }
         tried = wanted;
-        let Some(next) = Haste::Utmost.solve_before(haste, |it| solve(&tried, outcome, it)) else {
+        let cause = match for_branches {
+            true => "a branch lacks room",
+            false => "a voltage lacks room",
+        };
+        let (branch, bus) = (outcome.shortages.first(), outcome.voltage_shortages.first());
+        tracing::debug!(?branch, ?bus, "it lacks room");
+        let Some(next) = Haste::Utmost.solve_before(haste, cause, |it| solve(&tried, outcome, it))
+        else {
             break;
         };
         let mut harmed = harmed_periods(&next, outcome);

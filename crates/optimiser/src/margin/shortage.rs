@@ -30,6 +30,8 @@ pub struct Shortages {
     pub worsened: Vec<Shortage>,
     /// Each period's, if the solve had not foreseen one of those.
     pub unforeseen: Vec<Needs>,
+    /// Whether it had foreseen any.
+    pub is_any_foreseen: bool,
     /// By period, the contingencies that there was no time for.
     pub unchecked: Vec<Vec<usize>>,
 }
@@ -69,6 +71,7 @@ pub fn shortages(day: &Day, areas: &[Area], schedule: &Candidate, haste: Hurry) 
         unforeseen: day.crew.map(periods, |(((outlook, state), _), news)| {
             needs(day, outlook, state, news)
         }),
+        is_any_foreseen: (strains.iter().zip(&news)).any(|it| it.0.found.len() > it.1.len()),
         all: named(|it| &it.found),
         worsened: named(|it| &it.worsened),
         unchecked: strains.into_iter().map(|it| it.unchecked).collect(),

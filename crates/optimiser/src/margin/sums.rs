@@ -94,6 +94,7 @@ pub fn margins(
             Vec::from_iter(point.running().map(|(_, it)| (it.bus, it.weights[0])))
         });
         let weights: Arc<[_]> = weights.collect();
+        let stated = &stated[all.len()..];
         all.extend(crew.map(0..alike.len(), |period| {
             let (block, lane) = (period / LANES, period % LANES);
             let total = |buses: &Vec<(_, &Vec<Sums>)>| {
@@ -113,6 +114,7 @@ pub fn margins(
                 islands: islands.clone(),
                 totals: live.iter().map(total).collect(),
                 weights: weights.clone(),
+                stated: stated[period].clone(),
                 are_loads_independent,
             };
             let needed = misses.branches.iter().map(|it| it.margin).collect();

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use grid::Complex;
 use summary::Kind;
 
-use super::{Bold, CLEAR_SHARE, GridIterate, GridState, Model};
+use super::{Bold, CLEAR_SHARE, GridIterate, GridState, Model, SLIGHT_SHARE};
 use crate::Haste;
 use crate::conditions::Conditions;
+use crate::margin::Room;
 use crate::secure::Checked;
 
 /// A period is solved to this share of its cost.
@@ -21,6 +22,8 @@ const RESUMING_MW: f64 = 0.01;
 const STRAINED_WARMTH: f64 = 100.0;
 /// A supply that is held pays this share of an overload's penalty for each MW squared.
 const HOLDING: f64 = 1e-6;
+/// Less than this past a period's guards and margins is rounding.
+const ROUNDING_MVA: f64 = 0.01;
 /// A violation counts as unavoidable once no more than this share of its penalty is left unproven.
 pub const PENALTY_LEFT: f64 = 0.1;
 
@@ -45,6 +48,8 @@ pub struct Dispatch {
     pub checked: Option<Arc<[Checked]>>,
     /// The MVA of that which its guards had not foreseen.
     pub surprise: f64,
+    /// The room that the audit has found its voltages to need, if it has.
+    pub voltage_needs: Option<Room>,
 }
 
 impl Dispatch {
@@ -64,6 +69,15 @@ impl Dispatch {
             true => flows.min(self.penalty) + guards + self.rest(),
             false => flows + guards,
         }
+    }
+
+    /// Whether it breaks a limit, or goes further past guards or into margins than a lawful one.
+    pub(super) fn is_more_strained_than(&self, other: &Self, model: &Model) -> bool {
+        let mva = |it: &Self| {
+            it.insecurity / model.penalties.insecure_per_mva
+                + it.for_margins[0] / model.penalties.overload_per_mva
+        };
+        !self.is_lawful() || mva(self) > (1.0 + SLIGHT_SHARE) * mva(other) + ROUNDING_MVA
     }
 
     pub fn charge_insecurity(&mut self, more: f64) {
@@ -274,6 +288,7 @@ impl<'a> GridIterate<'a> {
             for_margins: self.for_margins(),
             checked: None,
             surprise: 0.0,
+            voltage_needs: None,
             lower_bound: self.lower_bound(),
             gain_from_losses: self.gain_from_losses(),
             is_balanced,

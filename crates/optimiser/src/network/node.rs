@@ -5,6 +5,7 @@ use super::block::{ANGLE, Block, PRICE, VOLTAGE, Vector};
 use crate::barrier::{Aim, Step, Tally};
 use crate::lanes::*;
 use crate::limit::Soft;
+use crate::margin::voltage::{Rule, capped, lacks_room};
 
 /// Voltage limits count in thousandths of a per unit, which are worth about as much as a MW.
 pub const PER_PU: f64 = 1e3;
@@ -69,6 +70,25 @@ impl Nodes {
             room,
             limits: [limit(0, 1.0), limit(1, -1.0)],
         }
+    }
+
+    /// Changes each bus's margins by a rule that takes them and its need. It must then be measured.
+    pub fn keep_room(&mut self, needs: &[[f64; 2]], rule: Rule) {
+        for (lane, need) in needs.iter().enumerate() {
+            let [range, kept] = self.range_and_room(lane);
+            [self.room[0].0[lane], self.room[1].0[lane]] = capped(rule(kept, *need), range);
+        }
+    }
+
+    pub fn lack_room(&self, needs: &[[f64; 2]]) -> bool {
+        needs.iter().enumerate().any(|(lane, need)| {
+            let [range, kept] = self.range_and_room(lane);
+            lacks_room(self.voltage.0[lane], range, kept, *need)
+        })
+    }
+
+    fn range_and_room(&self, lane: usize) -> [[f64; 2]; 2] {
+        [self.range, self.room].map(|it| it.map(|end| end.0[lane]))
     }
 
     #[inline(always)]

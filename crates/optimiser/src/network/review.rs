@@ -1,4 +1,4 @@
-//! Brings an iterate up to date with what [contingencies](crate::secure) would do to it.
+//! Brings an iterate up to date with what [contingencies](crate::secure) and misses would do to it.
 
 use std::sync::Arc;
 
@@ -7,6 +7,8 @@ use super::guard::Guards;
 use crate::Hurry;
 use crate::barrier::Step;
 use crate::conditions::Conditions;
+use crate::lanes::LANES;
+use crate::margin::voltage::Rule;
 use crate::secure::{News, Review};
 
 /// Broken guards raise the barrier, or the iterate would jam on its way to keep them. By the second
@@ -55,6 +57,19 @@ impl GridIterate<'_> {
         self.guards = Some(Guards::new(self.model, rows, Some(&last)));
         self.measure();
         self.start_guards(self.barrier().max(self.least_barrier), Some(&last));
+    }
+
+    /// Changes its voltages' margins for these needs.
+    pub fn keep_room(&mut self, needs: &[[f64; 2]], rule: Rule) {
+        let each = self.nodes.iter_mut().zip(needs.chunks(LANES));
+        each.for_each(|(nodes, needs)| nodes.keep_room(needs, rule));
+        self.measure();
+    }
+
+    /// Whether any voltage lacks room for them that its margin doesn't cover.
+    pub(super) fn lacks_room(&self, needs: &[[f64; 2]]) -> bool {
+        let mut each = self.nodes.iter().zip(needs.chunks(LANES));
+        each.any(|(nodes, needs)| nodes.lack_room(needs))
     }
 
     pub(super) fn start_guards(&mut self, barrier: f64, last: Option<&Guards>) {

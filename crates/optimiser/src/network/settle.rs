@@ -5,6 +5,7 @@ use grid::Complex;
 use super::{Dispatch, GridIterate};
 use crate::conditions::Conditions;
 use crate::lanes::F64s;
+use crate::margin::voltage::{mended, needs_of_period};
 use crate::{Haste, Hurry};
 
 /// Settling takes this many steps at the barrier that it is given, unless one is shorter than this.
@@ -16,6 +17,8 @@ const SETTLED_GAP: f64 = 0.3;
 const MOST_LOOSENED_STEPS: usize = 20;
 /// The most times that it goes on because its suspects did what its guards had not foreseen.
 const MOST_REVIEWS: usize = 4;
+/// The same because its voltages lacked room.
+const MOST_WIDENINGS: usize = 5;
 const MOST_POLISHING_STEPS: usize = 8;
 /// A short one multiplies the damping by this.
 const POLISHING_DAMPING: f64 = 5.0;
@@ -44,9 +47,10 @@ impl GridIterate<'_> {
         Some(Self::balanced(|| self.held(exchanges), barrier)?.dispatch())
     }
 
-    /// The same within the limits of `narrow`, and until its guards foresee what its suspects do.
+    /// The same within the limits of `narrow`, until its guards foresee what its suspects do and its voltages have
+    /// their room. It keeps any more room that they needed, in case the day goes on.
     pub fn settle_within(
-        &self,
+        &mut self,
         [narrow, outlook]: [&Conditions; 2],
         exchanges: &[Complex],
         barrier: f64,
@@ -62,17 +66,42 @@ impl GridIterate<'_> {
             period
         };
         let mut period = Self::balanced(confined, barrier)?;
-        let mut found = period.dispatch();
-        for _ in (0..MOST_REVIEWS).take_while(|_| haste() < Haste::Spent) {
-            if period.review(outlook, &[], haste).surprise == 0.0 {
+        let mut found = period.secured(outlook, barrier, haste);
+        let (given, mut tries) = ((self.model.grid, self.model.rules), 0..MOST_WIDENINGS);
+        while outlook.margins.has_voltages() && haste() < Haste::Spent {
+            let needs = needs_of_period(given, outlook, &found.state);
+            found.voltage_needs = Some(needs.clone());
+            if !found.is_lawful() || tries.next().is_none() || !period.lacks_room(&needs) {
                 break;
             }
-            let Some(next) = Self::balanced(|| period.clone(), barrier) else {
+            period.keep_room(&needs, mended);
+            let Some(mut next) = Self::balanced(|| period.clone(), barrier) else {
                 break;
             };
-            (found, period) = (next.dispatch(), next);
+            let roomy = next.secured(outlook, barrier, haste);
+            // Limits, guards and room on branches all come first.
+            if roomy.is_more_strained_than(&found, self.model) {
+                break;
+            }
+            self.keep_room(&needs, mended);
+            (found, period) = (roomy, next);
         }
         Some(found)
+    }
+
+    /// Takes one that is balanced, and goes on until its guards foresee what its suspects do.
+    fn secured(&mut self, outlook: &Conditions, barrier: f64, haste: Hurry) -> Dispatch {
+        let mut found = self.dispatch();
+        for _ in (0..MOST_REVIEWS).take_while(|_| haste() < Haste::Spent) {
+            if self.review(outlook, &[], haste).surprise == 0.0 {
+                break;
+            }
+            let Some(next) = Self::balanced(|| self.clone(), barrier) else {
+                break;
+            };
+            (found, *self) = (next.dispatch(), next);
+        }
+        found
     }
 
     /// Steps alone until the gradient takes no more than this off its bound, with the tolls as they are and the

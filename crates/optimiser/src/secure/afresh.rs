@@ -11,6 +11,7 @@ use crate::day::{Candidate, Day};
 use crate::head_start::Start;
 use crate::incumbent::SAVINGS_LEFT;
 use crate::least::{is_as_lawful, is_more_secure};
+use crate::log::because;
 use crate::{Ending, Haste, Hurry, Outcome, Rules, Transmission};
 
 /// A large grid isn't solved again to gain less than this share of its cost.
@@ -98,11 +99,12 @@ pub fn with_fresh_limits(
     };
     let mut legacy = decode(grid, rules, bytes);
     legacy.forget_transfers();
-    let fresh = solve(&Rules {
+    let rules = &Rules {
         // Where a limit is found depends on the other guards, so only a large grid keeps those.
         carried: (grid.is_large()).then(|| (encode(grid, rules, &legacy), *later)),
         ..rules.clone()
-    });
+    };
+    let fresh = because("a limit from the last cycle binds", || solve(rules));
     if !is_as_lawful(&fresh, &first) {
         return first;
     }

@@ -99,6 +99,8 @@ pub struct Guard {
     pub sway: Sway,
     /// How much nearer to its limit the room for the areas' misses puts it.
     pub margin: f64,
+    /// The least room in MVA that [power flows](super::misses) have shown it to need.
+    pub least_room: f64,
     /// Its share of the penalty for insecurity.
     pub weight: f64,
     /// The least share of its radius that it has had at any dispatch.
@@ -113,6 +115,7 @@ impl Guard {
             radius,
             sway: Sway::default(),
             margin: 0.0,
+            least_room: 0.0,
             weight: Self::whole_weight(key.1),
             least_share: f64::INFINITY,
         }
@@ -140,7 +143,9 @@ impl Guard {
             own.through(shares)
         });
         let (mut margin, sum) = (each.sum::<Margin>(), self.fit.at(point));
-        let least = place.map_or(0.0, |it| margins.after_trip(self.key.0, it));
+        let least = place.map_or(0.0, |it| {
+            margins.after_trip(self.key.0, it).max(self.least_room)
+        });
         if least > 0.0 {
             margin.spread += (sum.norm() + least - margin.worst(sum)).max(0.0);
         }

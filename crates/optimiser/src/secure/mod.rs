@@ -15,6 +15,7 @@ mod fit;
 mod guard;
 mod lesson;
 mod mend;
+mod misses;
 mod rank;
 mod reactive;
 mod report;

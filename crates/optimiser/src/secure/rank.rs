@@ -19,7 +19,11 @@ pub fn in_order_of_rank(
     haste: Hurry,
     solve: impl Fn(f64, Hurry) -> Outcome,
 ) -> Outcome {
-    let solve_before = |end: Haste, weight| end.solve_before(haste, |own| solve(weight, own));
+    let solve_before = |end: Haste, weight| {
+        end.solve_before(haste, "guards may need another weight", |own| {
+            solve(weight, own)
+        })
+    };
     // In haste, no strict solve undoes a violation that was for security's sake.
     let may_be_for_security = !rules.contingencies.is_empty()
         && first.ending == Ending::Unproven

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use super::check::{Checked, check, check_with_audit};
 use super::guard::{Guard, Key, Side, Subject};
 use super::lesson::learn;
+use super::misses::correct_room;
 use super::reserve::{NEED_SHARE, Room};
 use crate::audit::Stated;
 use crate::conditions::Conditions;
@@ -14,7 +15,7 @@ use crate::margin::Margins;
 use crate::network::Model;
 use crate::outage::{Point, Sweep, Topology};
 use crate::transmission::SECURE;
-use crate::{GridState, Hurry, Outlook, Rules, Transmission};
+use crate::{GridState, Haste, Hurry, Outlook, Rules, Transmission};
 
 /// With no more branches times contingencies than this, every review checks them all.
 pub const SLIGHT_WORK: usize = 200_000;
@@ -287,6 +288,10 @@ impl Learnt {
             return (News::default(), found);
         }
         let mut news = learn(self, point, &mut sweep, &found, haste);
+        let has_room = point.grid.is_large() && self.margins.are_needed();
+        if has_room && !is_whole && haste() < Haste::Spent {
+            correct_room(self, (point, &mut sweep), &found, &mut news);
+        }
         found.responses = found
             .responses
             .extract_if(.., |it| it.excess.is_some())

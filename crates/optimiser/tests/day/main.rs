@@ -22,6 +22,7 @@ mod rough;
 mod secure;
 mod seeded;
 mod sets;
+mod solves;
 mod spoilers;
 mod stress;
 mod surplus;

@@ -30,7 +30,7 @@ pub fn down_a_long_line(least_mw: f64, miss: Miss) -> Fleet {
 }
 
 /// Idle buses make its grid a large one, and the trip of one of them makes its day slow to solve.
-fn slowed(fleet: Fleet) -> Fleet {
+pub fn slowed(fleet: Fleet) -> Fleet {
     let spur = fleet.case.branches.len();
     let mut fleet = enlarged(fleet, 0);
     fleet.rules.contingencies = vec![tripping(&[spur], &[], &[])];

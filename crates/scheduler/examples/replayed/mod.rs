@@ -82,6 +82,13 @@ pub fn prepare(members: &[&Member]) -> anyhow::Result<Vec<AreaSet>> {
     sets.into_iter().map(named).collect()
 }
 
+/// `RUST_LOG=debug` shows each solve's parts.
+pub fn log() {
+    let filter = tracing_subscriber::EnvFilter::from_default_env();
+    let logs = tracing_subscriber::fmt().with_env_filter(filter);
+    logs.with_ansi(false).with_writer(std::io::stderr).init();
+}
+
 /// Changes the loads by a wave of this height, as a share.
 pub fn vary(outlooks: &mut [Outlook], share: f64, phase: f64) {
     for (period, outlook) in outlooks.iter_mut().enumerate() {

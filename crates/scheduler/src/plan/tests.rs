@@ -274,7 +274,7 @@ fn a_failed_solve_costs_the_doubtful_area_its_summary_and_only_then_the_rest() {
     frozen.areas.insert("b".into(), frozen.areas["a"].clone());
     // The solve fails while the area `spoiler` is flexible, and blames those in `doubtful`.
     let on_fallback = |spoiler: usize, doubtful: &[usize], haste: Haste| {
-        let solve = |outlooks: &[Outlook], areas: &[Area], _| {
+        let solve = |outlooks: &[Outlook], areas: &[Area], _, _: Hurry| {
             let mut outcome =
                 optimiser::optimise(&inputs.grid, outlooks, areas, 1, &|| Haste::None);
             let is_flexible = |at: &usize| matches!(areas[*at].offer, Offer::Flexible { .. });
@@ -415,7 +415,7 @@ fn a_supply_is_taken_back_once_those_that_it_clashed_with_have_gone_and_the_day_
         area.terms.supply_voltage_pu = Some(range);
     }
     let (solves, rules) = (std::cell::Cell::new(0), Rules::default());
-    let solve = |outlooks: &[Outlook], areas: &[Area], _| {
+    let solve = |outlooks: &[Outlook], areas: &[Area], _, _: Hurry| {
         solves.set(solves.get() + 1);
         optimiser::optimise(&inputs.grid, outlooks, areas, 1, &|| Haste::None)
     };

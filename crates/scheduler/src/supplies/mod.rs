@@ -2,6 +2,7 @@
 //!
 //! It isn't given one that can't be kept, since it would break other limits, and other areas' supplies, to get nearer.
 
+mod beside;
 mod clashes;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use summary::{Element, Kind, Violation};
 
 use crate::Inputs;
 
+pub use beside::Supplied;
 pub use clashes::{Probe, spare_later_periods};
 
 pub const ROUNDING_PU: f64 = 1e-4;

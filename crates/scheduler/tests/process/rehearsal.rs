@@ -1,5 +1,7 @@
 //! A day that is slow to solve is rehearsed while an area's summary is still to come.
 
+use flexgate_scheduler::Clock;
+
 use crate::rig::{AREAS, PERIODS, Rig, eventually, free_address, http, stand_in};
 
 /// Idle buses make the grid a large one, and a contingency makes it slow.
@@ -21,6 +23,32 @@ pub fn make_slow(rig: &Rig) {
         "contingencies.csv",
         "contingency,element,row\nspur,branch,1\n",
     );
+}
+
+async fn count(address: std::net::SocketAddr, name: &str) -> u32 {
+    let text = http(address, "GET /metrics", "", "").await;
+    let name = format!("flexgate_scheduler_{name}_total ");
+    text.lines()
+        .find_map(|it| it.strip_prefix(&name)?.parse().ok())
+        .unwrap()
+}
+
+/// Each cycle is so short that all of it is the last stretch before its gate.
+#[tokio::test]
+async fn news_that_keeps_stopping_the_solve_leaves_the_cores_to_a_rehearsal() {
+    let (rig, address) = (Rig::new().await, free_address());
+    make_slow(&rig);
+    let session = rig.client("area:c").start("c").await.unwrap();
+    rig.scheduler("one", |it| {
+        (it.metrics, it.clock) = (Some(address), Some(Clock::shortened(4.0)));
+    });
+    let mut is_uncertified = false;
+    eventually(async || {
+        is_uncertified = !is_uncertified;
+        session.withdraw(is_uncertified, "news").await.unwrap();
+        (count(address, "rehearsals").await > 0).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -45,13 +73,6 @@ async fn both_schedulers_rehearse_on_a_plan_and_a_false_one_costs_only_the_head_
                 (it.metrics, it.standby_waits) = (Some(address), Some(false))
             });
         }
-        let count = async |address, name: &str| {
-            let text = http(address, "GET /metrics", "", "").await;
-            let name = format!("flexgate_scheduler_{name}_total ");
-            text.lines()
-                .find_map(|it| it.strip_prefix(&name)?.parse::<u32>().ok())
-                .unwrap()
-        };
         for address in addresses {
             eventually(async || (count(address, "rehearsals").await > 0).then_some(())).await;
         }

@@ -36,7 +36,7 @@ fn enrolled(mw: f64, [least, most]: [f64; 2], miss_mw: f64) -> (Arc<Inputs>, Fro
 fn a_false_set_or_miss_enters_no_solve() {
     for (mw, miss_mw, is_used) in [(9.0, 1.0, true), (9e3, 1.0, false), (9.0, 1e6, false)] {
         let (inputs, frozen, sets) = enrolled(mw, [1.0; 2], miss_mw);
-        let solve = |outlooks: &[Outlook], areas: &[Area], _| {
+        let solve = |outlooks: &[Outlook], areas: &[Area], _, _: Hurry| {
             assert!(is_used || matches!(areas[0].offer, Offer::Fixed(_)));
             optimiser::optimise(&inputs.grid, outlooks, areas, 1, &|| Haste::None)
         };
