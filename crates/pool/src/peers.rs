@@ -14,7 +14,7 @@ use axum::response::Response;
 use hyper::client::conn::http2::SendRequest;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use protocol::pair::{Stream, dial, read_name};
+use protocol::pair::{arrive, dial};
 use tokio::net::UnixListener;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
@@ -260,10 +260,10 @@ fn describe(error: &anyhow::Error) -> String {
 /// Answers those who show the key, on the connections that the machine's port passes on.
 pub async fn serve(listener: UnixListener, key: Key, routes: Router) -> Infallible {
     loop {
-        let mut stream: Stream = Box::new(http::accept(&listener).await);
+        let local = http::accept(&listener).await;
         let (key, routes) = (key.clone(), routes.clone());
         tokio::spawn(async move {
-            read_name(&mut stream).await?;
+            let stream = Box::new(arrive(local).await?.1);
             let stream = timeout(KEEP_ALIVE, key.accept(stream)).await??;
             let service = service_fn(move |request| routes.clone().oneshot(request));
             let serving = hyper::server::conn::http2::Builder::new(TokioExecutor::new())

@@ -141,3 +141,28 @@ async fn a_first_key_lets_no_one_in_once_its_certificate_has_ended() {
         reply = link.call(&address, "lane", Bytes::new()) => assert!(reply.unwrap_err().to_string().contains("expired")),
     }
 }
+
+#[tokio::test]
+async fn a_connection_needs_the_machines_port_only_to_begin() {
+    let top = tempfile::tempdir().unwrap();
+    let authority = Authority::create(&top.path().join("ca")).unwrap();
+    let keys = authority.issue(&"area:a".parse().unwrap(), &top.path().join("keys"));
+    let own = link_of(&keys.unwrap(), false);
+    let inner = format!("{LOCAL}{}/inner", top.path().display());
+    let listener = Listener::bind(&inner).await.unwrap();
+    let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (outer, port) = (port.local_addr().unwrap().to_string(), Listener::Port(port));
+    let calls = async {
+        tokio::select! {
+            never = port.relay(|_| Some(inner.clone())) => match never {},
+            first = own.call(&outer, "lane", Bytes::new()) => drop(first.unwrap()),
+        }
+        drop(port);
+        let large = Bytes::from(vec![7; 3 << 20]);
+        assert!(own.call(&outer, "lane", large.clone()).await.unwrap() == large);
+    };
+    tokio::select! {
+        never = own.serve(&listener, std::future::ready) => match never {},
+        () = calls => {}
+    }
+}

@@ -9,6 +9,7 @@ mod key_watch;
 mod listen;
 mod names;
 pub mod pair;
+mod port;
 mod quota;
 mod renewed;
 mod socket;

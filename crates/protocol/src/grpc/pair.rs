@@ -2,8 +2,6 @@
 //!
 //! Each end shows a certificate that has yet to end, and that is or renews the one that the authority issued to both.
 //! A replica could sign such a renewal, so each also proves that it knows the first key. That key alone lets no one in.
-//!
-//! A connection begins with a line that names the area, so that all of a machine's areas can share a port.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -11,11 +9,10 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -26,11 +23,12 @@ use rustls::{
 };
 use summary::Digest;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+pub use super::port::arrive;
+pub use super::port::{LOCAL, Listener};
 use super::renewed::CallerVerifier;
 pub use super::tls::provider;
 use super::tls::{Keys, Reloading};
@@ -40,14 +38,10 @@ const PROTOCOL: &[u8] = b"flexgate-pair-5";
 /// A connection under this name carries at most an identity file, for a copy that couldn't renew.
 const KEYS_PROTOCOL: &[u8] = b"flexgate-keys-1";
 const LOOK_AT_KEYS_EVERY: Duration = Duration::from_secs(10);
-/// Begins an address that is the path of a socket.
-pub const LOCAL: &str = "unix:";
 const PIECE_BYTES: usize = 64 << 10;
 const MOST_BYTES: usize = 1 << 30;
 /// How long a handshake, a piece or an answer may take.
-const SILENCE: Duration = Duration::from_secs(30);
-/// Each area may have six, and more for gateways.
-const MOST_CONNECTIONS: usize = 4000;
+pub(super) const SILENCE: Duration = Duration::from_secs(30);
 
 pub trait Duplex: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Duplex for T {}
@@ -110,8 +104,7 @@ impl Link {
         answer: impl Fn(Bytes) -> F,
     ) -> Infallible {
         let answer = &answer;
-        let converse = |mut stream| async move {
-            read_name(&mut stream).await?;
+        let converse = |_, stream| async move {
             let tls = self.tls.current();
             // rustls by itself reads 4 kB at a time, and a proof is tens of megabytes.
             let stream = BufReader::with_capacity(PIECE_BYTES, stream);
@@ -223,109 +216,12 @@ impl Transport for Link {
     }
 }
 
-pub enum Listener {
-    Port(TcpListener),
-    Local(UnixListener),
-}
-
-impl Listener {
-    /// It replaces any socket of that path, so the caller must hold its folder.
-    pub async fn bind(address: &str) -> Result<Self> {
-        let bound = match address.strip_prefix(LOCAL) {
-            Some(path) => {
-                std::fs::remove_file(path).ok();
-                UnixListener::bind(path).map(Self::Local)
-            }
-            None => TcpListener::bind(address).await.map(Self::Port),
-        };
-        bound.with_context(|| format!("can't listen on {address}"))
-    }
-
-    /// Passes each connection on, unread, to the address of the area that it names.
-    pub async fn relay(&self, address_of: impl Fn(&str) -> Option<String>) -> Infallible {
-        let address_of = &address_of;
-        let pass_on = |mut outer| async move {
-            let area = read_name(&mut outer).await?;
-            let mut inner = dial(&address_of(&area).context("no such area")?, &area).await?;
-            let size = PIECE_BYTES;
-            tokio::io::copy_bidirectional_with_sizes(&mut outer, &mut inner, size, size).await?;
-            Ok(())
-        };
-        self.for_each(pass_on).await
-    }
-
-    async fn for_each<F: Future<Output = Result<()>>>(
-        &self,
-        converse: impl Fn(Stream) -> F,
-    ) -> Infallible {
-        let mut open = FuturesUnordered::new();
-        loop {
-            tokio::select! {
-                stream = self.accept(), if open.len() < MOST_CONNECTIONS => open.push(converse(stream)),
-                Some(ended) = open.next() => tracing::debug!(?ended, "a copy's connection has ended"),
-            }
-        }
-    }
-
-    async fn accept(&self) -> Stream {
-        loop {
-            let accepted = match self {
-                Self::Port(it) => it.accept().await.and_then(|it| tuned(it.0)),
-                Self::Local(it) => it.accept().await.map(|it| Box::new(it.0) as Stream),
-            };
-            match accepted {
-                Ok(stream) => return stream,
-                Err(_) => sleep(Duration::from_millis(100)).await,
-            }
-        }
-    }
-}
-
-fn tuned(stream: TcpStream) -> io::Result<Stream> {
-    stream.set_nodelay(true)?;
-    // A relay would otherwise keep a dead machine's connections for good.
-    rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
-    rustix::net::sockopt::set_tcp_keepidle(&stream, SILENCE)?;
-    Ok(Box::new(stream))
-}
-
 /// Reaches whatever has that name at a machine's port.
 pub async fn dial(address: &str, area: &str) -> Result<Stream> {
-    let mut stream = match address.strip_prefix(LOCAL) {
-        Some(path) => Box::new(limited(connect_locally(path)).await?),
-        None => tuned(limited(TcpStream::connect(address)).await?)?,
-    };
-    stream.write_all(format!("{area}\n").as_bytes()).await?;
-    Ok(stream)
+    Ok(Box::new(super::port::dial(address, area).await?))
 }
 
-/// A socket's path may have only 107 bytes, and an area's folder may have a longer name.
-async fn connect_locally(path: &str) -> io::Result<UnixStream> {
-    use std::os::fd::AsRawFd;
-    match path.rsplit_once('/').filter(|_| path.len() > 100) {
-        Some((folder, name)) => {
-            let folder = std::fs::File::open(folder)?;
-            UnixStream::connect(format!("/proc/self/fd/{}/{name}", folder.as_raw_fd())).await
-        }
-        None => UnixStream::connect(path).await,
-    }
-}
-
-pub async fn read_name(stream: &mut Stream) -> Result<String> {
-    let read = async {
-        let mut name = Vec::new();
-        while name.len() < 256 {
-            match stream.read_u8().await? {
-                b'\n' => return Ok(String::from_utf8(name)?),
-                byte => name.push(byte),
-            }
-        }
-        bail!("it names no area")
-    };
-    timeout(SILENCE, read).await?
-}
-
-async fn limited<T>(step: impl Future<Output = io::Result<T>>) -> Result<T> {
+pub(super) async fn limited<T>(step: impl Future<Output = io::Result<T>>) -> Result<T> {
     use io::ErrorKind::{ConnectionReset, UnexpectedEof};
     let done = timeout(SILENCE, step).await.ok();
     (done.context("it doesn't answer")?).map_err(|error| match error.kind() {
