@@ -12,6 +12,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,7 @@ COARSE, FULL, UNCERTIFIED = 1, 2, 4
 # The version of an area that can make no summary.
 NONE = 0
 REST_S = 20
+CASES = ["idle", "late_machine", "slow_machine", "loss", "rolling_restart"]
 # Stops a machine for that share of every 200 ms, as a host that takes its cores would.
 # Each stop wakes every thread, so more frequent ones would take far more than their share.
 THIEF = """
@@ -55,6 +57,7 @@ class Bench:
         self.pool.start(*self.pool.machines)
         self.settle()
         print(f"from folders to summaries and standbys: {time.monotonic() - began:.0f} s")
+        print(f"  the machines run {self.shares()}")
         self.follower: Any = harness.Follower(self.pool)
 
     def settle(self) -> None:
@@ -123,7 +126,13 @@ class Bench:
         tar, areas = self.weather(), self.pool.state_of()["areas"]
         self.rest()
         before, began = self.versions(), time.monotonic()
-        sending = threading.Thread(target=self.pool.post, args=[tar])
+        used = self.machines_cpu_s()
+
+        def send() -> None:
+            codes = Counter(it["code"] for it in self.pool.post(tar))
+            print(f"  its answers after {time.monotonic() - began:.1f} s: {dict(codes)}")
+
+        sending = threading.Thread(target=send)
         sending.start()
         ends: dict[str, float] = {}
         for area, at in self.await_summaries(before).items():
@@ -134,7 +143,35 @@ class Bench:
         print(
             f"{name}: slowest {slowest:.1f} s, median {median:.1f} s, ratio {slowest / median:.2f}"
         )
+        print(f"  `flexgate areas` took {self.machines_cpu_s() - used:.2f} CPU-s of it")
         return slowest
+
+    def machines_cpu_s(self) -> float:
+        """Of the machines' own processes."""
+        pids = (it.pid for name, it in self.pool.running.items() if name in self.pool.machines)
+        return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
+
+    def shares(self) -> list[int]:
+        return [it["active"] for it in self.pool.state_of()["machines"].values()]
+
+    def idle(self) -> None:
+        self.rest()
+        used = self.machines_cpu_s()
+        time.sleep(10)
+        each = 100 * (self.machines_cpu_s() - used) / len(self.pool.areas)
+        print(f"idle: `flexgate areas` takes {each:.2f} ms a second for each area")
+
+    def late_machine(self) -> None:
+        """One comes back when its areas have been taken over, and nobody gives an order."""
+        late = self.pool.machines[-1]
+        self.pool.stop(late)
+        time.sleep(12)
+        self.pool.start(late)
+        self.settle()
+        time.sleep(20)
+        self.settle()
+        print(f"20 s after a machine is back, they run {self.shares()}")
+        self.storm("a machine came back")
 
     def balance(self) -> None:
         self.rest()
@@ -152,6 +189,7 @@ class Bench:
         return lacking
 
     def slow_machine(self) -> None:
+        self.balance()
         machine = self.pool.running[self.pool.machines[-1]].pid
         with subprocess.Popen([sys.executable, "-c", THIEF, str(machine), "0.4"]) as thief:
             try:
@@ -212,16 +250,15 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=8, help="machines in the pool")
     parser.add_argument("--cores", type=int, default=3, help="cores for each")
     parser.add_argument("--set-up-only", action="store_true", help="stop once every area runs")
-    parser.add_argument("cases", nargs="*", help="of slow_machine, loss and rolling_restart")
+    parser.add_argument("cases", nargs="*", help=f"of {', '.join(CASES)}")
     args = parser.parse_args()
     os.environ["FLEXGATE"] = str(Flexgate(args.flexgate).program)
     bench = Bench(args.machines, args.areas, args.buses, args.cores)
     if args.set_up_only:
         return
     bench.gate()
-    bench.storm("placed by count")
-    bench.balance()
-    for case in args.cases or ["slow_machine", "loss", "rolling_restart"]:
+    bench.storm("as it placed itself")
+    for case in args.cases or CASES:
         getattr(bench, case)()
 
 

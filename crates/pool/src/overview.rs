@@ -21,7 +21,7 @@ pub struct MachineState {
     /// How many areas it runs, and how many other copies it has.
     pub active: usize,
     pub waiting: usize,
-    /// About how long new summaries of all its active areas take it, once its speed has been measured.
+    /// About how long new summaries of all its active areas take it, once any area has measured its cost.
     pub storm_s: Option<f64>,
     pub trouble: Option<String>,
 }
@@ -46,6 +46,7 @@ impl Overview {
         let areas = view.areas().into_iter();
         let areas = BTreeMap::from_iter(areas.map(|it| (it.to_owned(), AreaState::of(view, it))));
         let loads = crate::placement::storm_seconds(view);
+        let is_measured = areas.values().any(|it| it.cost_s.is_some());
         let machine = |(name, sight): (&String, &crate::Sight)| {
             let active = areas
                 .values()
@@ -64,10 +65,7 @@ impl Overview {
                     Duty::Empty => "emptied",
                 },
                 active,
-                storm_s: loads
-                    .get(&**name)
-                    .copied()
-                    .filter(|_| sight.report.speed.is_some()),
+                storm_s: (loads.get(&**name).copied()).filter(|_| is_measured),
                 waiting: sight.report.copies.len() - active,
                 trouble: (sight.contact.clone().and_then(Result::err))
                     .or(sight.report.trouble.clone())

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use summary::Digest;
 
-use crate::{Order, Standing, View};
+use crate::{Order, Speed, Standing, View};
 
 /// An area's active machine, and its standby.
 pub type Pair = (String, Option<String>);
@@ -14,13 +14,48 @@ const NOISE: f64 = 0.1;
 /// A move must gain more than this.
 const SMALL: f64 = 0.02;
 
+/// Unless a person asks for them, moves must take this many seconds off the slowest machine's storm, and a share
+/// of it that two storms' costs don't differ by.
+const WORTH_S: f64 = 2.0;
+const WORTH: f64 = 0.08;
+/// What an area is taken to cost while none has measured that.
+const USUAL_COST_S: f64 = 0.5;
+/// Any figure will do while no machine has been measured, since it cancels out.
+const USUAL_PER_PROCESSOR_SECOND: f64 = 10_000.0;
+
+fn median(mut all: Vec<f64>) -> Option<f64> {
+    all.sort_by(f64::total_cmp);
+    all.get(all.len() / 2).copied()
+}
+
+fn usual_core(view: &View) -> f64 {
+    let measured = view.machines.values().filter_map(|it| it.report.speed);
+    median(measured.map(|it| it.per_processor_second).collect())
+        .unwrap_or(USUAL_PER_PROCESSOR_SECOND)
+}
+
+/// A machine that hasn't been measured is taken to have usual cores. If they are slow, its areas' costs show it.
+fn speed_of(view: &View, machine: &str) -> Speed {
+    let report = &view.machines[machine].report;
+    report.speed.unwrap_or_else(|| {
+        let per_processor_second = usual_core(view);
+        Speed {
+            per_second: report.cores.max(0.1) * per_processor_second,
+            per_processor_second,
+        }
+    })
+}
+
 /// An area's work, if any of its copies has measured it or it has been placed before.
 pub fn work_of(view: &View, area: &str) -> Option<f64> {
     let work = |(machine, it): (&str, &Standing)| {
-        Some(it.cost_s? * view.machines[machine].report.speed?.per_processor_second)
+        Some(it.cost_s? * speed_of(view, machine).per_processor_second)
     };
     let measured = view.active(area).and_then(work);
-    (measured.or(view.orders.work_of(area))).or_else(|| view.standings(area).find_map(work))
+    // What was noted is in rounds of the measured sum.
+    let is_measured = view.machines.values().any(|it| it.report.speed.is_some());
+    let noted = view.orders.work_of(area).filter(|_| is_measured);
+    (measured.or(noted)).or_else(|| view.standings(area).find_map(work))
 }
 
 /// Each working machine's speed, and each area's work. One that isn't known is taken to be usual.
@@ -38,14 +73,15 @@ impl<'a> Scales<'a> {
     }
 
     fn of(view: &'a View) -> Self {
-        let speed = |name: &str| Some(view.machines[name].report.speed?.per_second);
-        let mut known = Vec::from_iter(view.at_work().filter_map(speed));
-        known.sort_by(f64::total_cmp);
-        let usual = known.get(known.len() / 2).copied().unwrap_or(1.0);
-        let odd = |name| speed(name).filter(|it| (it / usual - 1.0).abs() > NOISE);
+        let speed = |name: &str| speed_of(view, name).per_second;
+        let usual = median(view.at_work().map(speed).collect()).unwrap_or(1.0);
+        let odd = |name| Some(speed(name)).filter(|it| (it / usual - 1.0).abs() > NOISE);
         let work = Vec::from_iter(view.areas().into_iter().map(|it| (it, work_of(view, it))));
         let known = Vec::from_iter(work.iter().filter_map(|it| it.1));
-        let mean = (known.iter().sum::<f64>() / known.len() as f64).max(1.0);
+        let mean = match known.len() {
+            0 => USUAL_COST_S * usual_core(view),
+            count => (known.iter().sum::<f64>() / count as f64).max(1.0),
+        };
         Self {
             speeds: view
                 .at_work()
@@ -84,6 +120,17 @@ impl Layout {
             Some((area.into(), pair))
         };
         Self(view.areas().into_iter().filter_map(place).collect())
+    }
+
+    /// Each machine places its own, and would otherwise send them to one that has as many waiting.
+    pub(crate) fn add_others_new_areas(&mut self, view: &View) {
+        for (machine, sight) in view.machines.iter().filter(|it| *it.0 != view.own) {
+            for area in sight.report.copies.keys() {
+                if !self.0.contains_key(area) && view.orders.lets_run(area) {
+                    self.0.insert(area.clone(), (machine.clone(), None));
+                }
+            }
+        }
     }
 
     fn count(&self, is_meant: impl Fn(&str, Option<&str>) -> bool) -> usize {
@@ -212,6 +259,22 @@ pub fn balance_by_count(view: &View) -> BTreeMap<String, Pair> {
     balance_by(view, &Scales::equal(view))
 }
 
+/// The moves that a pool makes by itself. No standby moves but with its area, since that would copy an archive.
+pub(crate) fn worthwhile_moves(view: &View) -> BTreeMap<String, Pair> {
+    let (scales, before) = (Scales::of(view), Layout::of(view));
+    let mut movable = view.areas();
+    movable.retain(|area| {
+        view.has_standby(area) && view.running(area).is_some_and(|it| !it.1.is_summarising)
+    });
+    let mut after = before.clone();
+    after.even_out(&scales, &movable);
+    let [was, will_be] =
+        [&before, &after].map(|it| it.loads(&scales).into_values().fold(0.0, f64::max));
+    let is_worth_it = was - will_be >= WORTH_S.max(WORTH * was);
+    (after.0).retain(|area, pair| is_worth_it && before.0[area] != *pair);
+    after.0
+}
+
 fn balance_by(view: &View, scales: &Scales) -> BTreeMap<String, Pair> {
     let (before, machines) = (Layout::of(view), Vec::from_iter(view.at_work()));
     let mut movable = view.areas();
@@ -224,7 +287,7 @@ fn balance_by(view: &View, scales: &Scales) -> BTreeMap<String, Pair> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::sync::Arc;
 
     use rand::rngs::StdRng;
@@ -234,7 +297,7 @@ mod tests {
     use super::*;
     use crate::{Copy, Report, Sight, Speed};
 
-    fn view_of(speeds: &[f64], costs: &[f64], layout: &Layout) -> View {
+    pub fn view_of(speeds: &[f64], costs: &[f64], layout: &Layout) -> View {
         let names = Vec::from_iter((0..speeds.len()).map(|it| format!("m{it}")));
         let sight = |(name, &per_second): (&String, _)| {
             let copy = |((area, (active, standby)), &cost): ((&String, &Pair), _)| {
@@ -247,6 +310,7 @@ mod tests {
                 let standing = Some(Standing {
                     incarnation: (active == name).then_some(1),
                     cost_s: Some(cost),
+                    is_in_step: true,
                     homes: Some(homes.clone()),
                     ..Standing::default()
                 });
@@ -285,7 +349,7 @@ mod tests {
     }
 
     /// Each machine's areas have their standbys on the next.
-    fn by_count(areas: usize, machines: usize) -> Layout {
+    pub fn by_count(areas: usize, machines: usize) -> Layout {
         let name = |it| format!("m{}", it % machines);
         Layout(
             (0..areas)
@@ -328,6 +392,73 @@ mod tests {
             );
             assert_eq!(balance(&again), BTreeMap::new(), "seed {seed}");
         }
+    }
+
+    /// As a pool has it that nobody has measured.
+    fn unmeasured(cores: &[f64], costs: &[f64], layout: &Layout) -> View {
+        let mut view = view_of(cores, costs, layout);
+        for sight in view.machines.values_mut() {
+            let report = Arc::make_mut(&mut sight.report);
+            report.cores = report.speed.take().unwrap().per_second;
+        }
+        view
+    }
+
+    #[test]
+    fn an_uneven_pool_evens_itself_out_by_handovers_and_then_stays_put() {
+        for seed in 0..4 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let mut draw = |most: f64| random.random_range(0.0..most).exp();
+            let costs = Vec::from_iter((0..640).map(|_| 0.3 * draw(3.0)));
+            let mut cores = [8.0; 8];
+            cores[3] *= 0.7;
+            // The last machine has come back late, and has only standbys.
+            let pair = |it: usize| {
+                let [own, other] = [it % 8, (it + 1 + it / 8 % 7) % 8];
+                let [own, other] = if own == 7 { [other, own] } else { [own, other] };
+                (format!("m{own}"), Some(format!("m{other}")))
+            };
+            let mut layout = Layout((0..640).map(|it| (format!("a{it:04}"), pair(it))).collect());
+            let moves = worthwhile_moves(&unmeasured(&cores, &costs, &layout));
+            let is_handover = |it: &(&String, &Pair)| layout.0[it.0].1.as_ref() == Some(&it.1.0);
+            let handovers = moves.iter().filter(is_handover).count();
+            assert!(
+                10 * handovers >= 9 * moves.len(),
+                "{handovers} of {moves:?}"
+            );
+            layout.0.extend(moves);
+            let loads = storm_seconds(&unmeasured(&cores, &costs, &layout));
+            let even = costs.iter().sum::<f64>() / cores.iter().sum::<f64>();
+            assert!(loads.values().all(|it| *it < 1.1 * even), "{loads:?}");
+            for _storm in 0..5 {
+                let costs = Vec::from_iter(costs.iter().map(|it| it * draw(0.4)));
+                let again = worthwhile_moves(&unmeasured(&cores, &costs, &layout));
+                assert_eq!(again, BTreeMap::new(), "seed {seed}");
+            }
+        }
+    }
+
+    #[test]
+    fn areas_that_cost_little_stay_where_they_were_put() {
+        let mut layout = by_count(12, 2);
+        (layout.0.values_mut()).for_each(|it| *it = ("m0".into(), Some("m1".into())));
+        let moves = |cost| worthwhile_moves(&unmeasured(&[2.0; 2], &[cost; 12], &layout)).len();
+        assert_eq!([moves(0.5), moves(1.0)], [0, 6]);
+    }
+
+    #[test]
+    fn a_new_area_stays_if_the_others_have_as_many_waiting() {
+        let mut view = view_of(&[1.0; 2], &[1.0; 2], &by_count(2, 2));
+        let machine_for = |view: &View| {
+            let mut layout = Layout::of(view);
+            layout.0.insert("first".into(), ("m0".into(), None));
+            layout.add_others_new_areas(view);
+            layout.machine_for_new_area(view).unwrap().to_owned()
+        };
+        assert_eq!(machine_for(&view), "m1");
+        let other = Arc::make_mut(&mut view.machines.get_mut("m1").unwrap().report);
+        other.copies.insert("waiting".into(), Copy::default());
+        assert_eq!(machine_for(&view), "m0");
     }
 
     #[test]

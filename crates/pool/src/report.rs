@@ -19,6 +19,9 @@ pub struct Standing {
     /// What that lacks, or the machine that is to replace it. Of a copy that is not named: why it stays.
     pub lack: Option<Lack>,
     pub has_summary: bool,
+    /// Whether it runs the area, and a full summary has yet to come.
+    #[serde(default)]
+    pub is_summarising: bool,
     pub trouble: Option<String>,
     /// The processor time that a whole new summary takes it, once it has made one.
     pub cost_s: Option<f64>,
@@ -63,6 +66,8 @@ pub struct Report {
     pub trouble: Option<String>,
     /// As last measured.
     pub speed: Option<Speed>,
+    /// Those that it may use, less what its host has lately taken. They stand in for a measurement.
+    pub cores: f64,
     pub copies: BTreeMap<String, Copy>,
     pub orders: Orders,
 }

@@ -23,6 +23,9 @@ pub struct Settings {
     pub metrics: Option<SocketAddr>,
     /// How long an area waits for its standby before it takes another.
     pub replace_after_s: u32,
+    /// Whether areas move by themselves to keep the work even. It is written only if it is off.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    pub balance: bool,
     /// By name, the `HOST:PORT` at which the others reach each.
     pub machines: BTreeMap<String, String>,
 }
@@ -33,6 +36,7 @@ impl Default for Settings {
             api: None,
             metrics: None,
             replace_after_s: 300,
+            balance: true,
             machines: BTreeMap::new(),
         }
     }

@@ -65,3 +65,58 @@ impl Speed {
         best.expect("there are trials")
     }
 }
+
+/// The share of its cores that a virtual machine's host takes, as seen while they were busy.
+#[derive(Default)]
+pub(crate) struct Theft {
+    /// The kernel's last counts of busy ticks and of stolen ones.
+    last: Option<[f64; 2]>,
+    recent: [f64; 2],
+    told: f64,
+}
+
+impl Theft {
+    /// It remembers about so many busy ticks for each core, which is a few storms.
+    const MEMORY: f64 = 20_000.0;
+    /// A smaller change is not worth a report.
+    const STEP: f64 = 0.03;
+
+    /// How many cores this process can count on. It costs nothing, and holds in a storm too.
+    pub fn cores_left(&mut self) -> f64 {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let counts = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        cores as f64 * (1.0 - self.share(&counts, cores as f64))
+    }
+
+    fn share(&mut self, counts: &str, cores: f64) -> f64 {
+        let all = counts.lines().next().unwrap_or_default().split_whitespace();
+        let all = Vec::from_iter(all.filter_map(|it| it.parse::<f64>().ok()));
+        if let [user, nice, system, _, _, irq, soft, stolen, ..] = all[..] {
+            let now = [user + nice + system + irq + soft + stolen, stolen];
+            let before = self.last.replace(now).unwrap_or(now);
+            let new = [0, 1].map(|it| (now[it] - before[it]).max(0.0));
+            let kept = (-new[0] / (Self::MEMORY * cores)).exp();
+            self.recent = [0, 1].map(|it| kept * self.recent[it] + new[it]);
+        }
+        // A few idle seconds say little.
+        let share = (self.recent[1] / (self.recent[0] + Self::MEMORY / 100.0 * cores)).min(0.9);
+        if (share - self.told).abs() > Self::STEP {
+            self.told = share;
+        }
+        self.told
+    }
+}
+
+#[test]
+fn stolen_time_counts_against_the_busy_time_and_idle_hours_forget_none() {
+    let mut theft = Theft::default();
+    let mut share = |busy: u64, idle: u64, stolen: u64| {
+        let counts = format!("cpu  {busy} 0 0 {idle} 0 0 0 {stolen} 0 0\ncpu0 1 2 3");
+        theft.share(&counts, 8.0)
+    };
+    assert_eq!(share(1000, 0, 900_000), 0.0);
+    let stormy = share(41_000, 0, 920_000);
+    assert!((0.3..0.34).contains(&stormy), "{stormy}");
+    assert_eq!(share(41_000, 9_000_000, 920_000), stormy);
+    assert!(share(1_000_000, 9_000_000, 920_000) < 0.01);
+}

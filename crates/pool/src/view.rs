@@ -43,7 +43,12 @@ impl View {
         let Some(sight) = self.machines.get_mut(machine) else {
             return;
         };
-        Arc::make_mut(&mut self.orders).merge(&report.orders);
+        if *self.orders != report.orders {
+            let mut orders = Orders::clone(&self.orders);
+            if orders.merge(&report.orders) {
+                self.orders = orders.into();
+            }
+        }
         let before = std::mem::replace(&mut sight.report, report.into());
         for area in (before.copies.keys()).filter(|it| !sight.report.copies.contains_key(*it)) {
             let departures = Arc::make_mut(&mut self.departures);

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use pool::Standing;
 use protocol::Client;
 use station::status::STANDBY;
+use summary::Quality;
 use tokio::sync::watch;
 
 use super::pair::{Counting, Pair, Place, Role, Whereabouts};
@@ -91,6 +92,9 @@ impl StationRunner {
             is_in_step: lack.is_none() && ships.is_some_and(|it| !it.is_filling()),
             lack: lack.or_else(|| lock(&pair?.stays_for).clone()),
             has_summary: status.saved.is_some(),
+            is_summarising: claimed.is_some()
+                && status.uncertified.is_none()
+                && (status.saved.as_ref()).is_none_or(|it| it.quality != Quality::Full),
             trouble: shown.trouble(),
             cost_s: lock(&self.solver.cost).map(|it| it.as_secs_f64()),
             is_refused: pair.is_some_and(Pair::is_refused),

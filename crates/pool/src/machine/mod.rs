@@ -1,5 +1,6 @@
 //! One machine of a pool: the process that `flexgate areas` is.
 
+mod balancing;
 mod processes;
 mod serving;
 mod steering;
@@ -109,6 +110,8 @@ pub struct Machine {
     secret: u128,
     pub peers: Arc<Peers>,
     pub report: watch::Sender<Report>,
+    /// Changes with the orders. The view changes far more often, and each area's keeper would wake for that.
+    orders: watch::Sender<()>,
     /// A folder has come.
     arrived: Notify,
     /// The areas whose folders are being made.
@@ -195,6 +198,7 @@ pub async fn run(folder: &Path, options: Options) -> Result<Infallible> {
         never = machine.keep_settings(), if key.is_some() => Ok(never),
         never = machine.keep_running(&program) => Ok(never),
         never = machine.keep_steering() => Ok(never),
+        never = machine.keep_balancing(), if key.is_some() => Ok(never),
         never = feed_watchdog() => Ok(never),
     }
 }
@@ -229,7 +233,7 @@ async fn open_port(options: &Options, listed: Option<&String>) -> Result<Option<
         return Ok(None);
     };
     let port = port_of(address).context("--peer must be HOST:PORT, such as b.example:7480")?;
-    // Each of its areas' connections passes through.
+    // Each area has three pipes, and a socket for each call and each reader.
     let files = getrlimit(Resource::Nofile);
     let current = files
         .maximum
@@ -284,6 +288,7 @@ impl Machine {
             peers: Peers::new(key, settings, view),
             report: watch::Sender::new(report),
             secret: rand::random(),
+            orders: watch::Sender::default(),
             arrived: Notify::new(),
             unpacking: Mutex::default(),
             sent_off: Default::default(),
@@ -378,13 +383,16 @@ impl Machine {
     /// Passes on the orders that it has heard of, and saves them.
     async fn keep_reporting(&self) -> Infallible {
         let pass_on = async {
-            let mut views = self.peers.view.subscribe();
+            let (mut views, mut last) = (self.peers.view.subscribe(), Arc::default());
             loop {
                 let view = views.borrow_and_update().clone();
+                let is_news = !Arc::ptr_eq(&last, &view.orders);
+                last = view.orders.clone();
+                self.orders.send_if_modified(|()| is_news);
                 let hears =
                     Vec::from_iter(view.machines.keys().filter(|it| view.is_up(it)).cloned());
                 self.change_report(|own| {
-                    own.orders.merge(&view.orders)
+                    (is_news && own.orders.merge(&view.orders))
                         | (std::mem::replace(&mut own.hears, hears) != own.hears)
                 });
                 _ = views.changed().await;

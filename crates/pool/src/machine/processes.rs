@@ -215,8 +215,9 @@ impl Machine {
         self.change_copy(area, |it| it.has_process = true);
         let mut log = BufReader::new(child.stderr.take().expect("it is piped")).split(b'\n');
         let mut standings = BufReader::new(child.stdout.take().expect("it is piped")).lines();
-        let (mut views, mut settings) =
-            (self.peers.view.subscribe(), self.peers.settings.subscribe());
+        let (mut orders, mut settings) = (self.orders.subscribe(), self.peers.settings.subscribe());
+        // One may have come since this process was decided on.
+        orders.mark_changed();
         let mut beating = std::pin::pin!(keep_beating(child.stdin.take().expect("it is piped")));
         let mut last_line = String::new();
         let end = loop {
@@ -234,7 +235,7 @@ impl Machine {
                     Ok(standing) => self.take_standing(area, standing),
                     Err(_) => {}
                 },
-                _ = views.changed() => if !views.borrow().orders.lets_run(area) {
+                _ = orders.changed() => if !self.peers.view.borrow().orders.lets_run(area) {
                     break End::Ordered;
                 },
                 _ = settings.changed() => if self.grouping().is_some() != first.is_some() {
@@ -364,6 +365,7 @@ impl Nursery {
             self.placed.lock().expect("no holder panics"),
         );
         placed.retain(|it| it.0.elapsed() < SENDING && !layout.0.contains_key(&it.1));
+        layout.add_others_new_areas(view);
         layout
             .0
             .extend(placed.iter().map(|it| (it.1.clone(), (it.2.clone(), None))));
@@ -373,7 +375,7 @@ impl Nursery {
     }
 }
 
-/// Shows an area that it is in reach. This runs in the task that passes its connections on, and by the timers of the
+/// Shows an area that it is in reach. This runs in the task that gives it its connections, and by the timers of the
 /// threads that serve the API, so it stops if either hangs.
 async fn keep_beating(mut input: ChildStdin) -> Infallible {
     loop {

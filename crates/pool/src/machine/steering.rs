@@ -38,6 +38,13 @@ enum Step {
     EndMove,
 }
 
+/// To choose a machine takes a look at every area of the pool, so that waits until the step can begin.
+#[derive(Debug, PartialEq)]
+enum Need {
+    AnyStandby,
+    Step(Step),
+}
+
 /// What it remembers of one active area.
 struct Memory {
     standby: Option<String>,
@@ -53,7 +60,6 @@ struct Memory {
 
 struct Case<'a> {
     view: &'a View,
-    layout: &'a Layout,
     area: &'a str,
     standby: Option<&'a str>,
     /// Whether that has been out of step for too long.
@@ -63,7 +69,7 @@ struct Case<'a> {
 }
 
 impl Case<'_> {
-    fn next_step(&self) -> Option<Step> {
+    fn need(&self) -> Option<Need> {
         let Self { view, standby, .. } = *self;
         let (own, orders) = (&*view.own, &view.orders);
         if let Order::Move {
@@ -77,7 +83,7 @@ impl Case<'_> {
                 Some(active)
             };
             let is_drained = |it: &str| orders.of_machine(it) != Duty::Work;
-            return Some(match next {
+            return Some(Need::Step(match next {
                 // An order that can't be carried out must not keep the area from a new standby.
                 _ if self.failures >= MOST_FAILURES || self.is_overdue => Step::EndMove,
                 Some(next) if next == own || is_drained(next) || is_drained(active) => {
@@ -88,7 +94,7 @@ impl Case<'_> {
                 }
                 Some(_) if active != own => Step::HandOver,
                 _ => Step::EndMove,
-            });
+            }));
         }
         let is_leaving = orders.of_machine(own) != Duty::Work;
         let is_fit = |machine: &&str| match is_leaving {
@@ -96,12 +102,12 @@ impl Case<'_> {
             false => orders.of_machine(machine) != Duty::Empty,
         };
         let kept = standby.filter(|it| is_fit(it) && !self.is_overdue);
-        if let (None, Some(other)) = (kept, self.choose()) {
-            return Some(Step::Standby(other.into()));
+        if kept.is_none() && view.at_work().any(|it| it != own && Some(it) != standby) {
+            return Some(Need::AnyStandby);
         }
         match standby.filter(is_fit)? {
-            machine if self.lacks_files(machine) => Some(Step::Standby(machine.into())),
-            _ => is_leaving.then_some(Step::HandOver),
+            machine if self.lacks_files(machine) => Some(Need::Step(Step::Standby(machine.into()))),
+            _ => is_leaving.then_some(Need::Step(Step::HandOver)),
         }
     }
 
@@ -111,11 +117,11 @@ impl Case<'_> {
             || self.view.is_refused(machine, self.area)
     }
 
-    fn choose(&self) -> Option<&str> {
+    fn choose(&self, layout: &Layout) -> Option<&str> {
         let choose = |is_choosy: bool| {
             let is_allowed =
                 |it: &str| Some(it) != self.standby && !(is_choosy && self.shunned.contains(it));
-            (self.layout).standby_for(self.view, (self.area, &self.view.own), is_allowed)
+            layout.standby_for(self.view, (self.area, &self.view.own), is_allowed)
         };
         choose(true).or_else(|| choose(false))
     }
@@ -163,13 +169,19 @@ impl Machine {
 
     /// The steps to begin now.
     fn plan(&self, memories: &mut BTreeMap<String, Memory>) -> Vec<(String, Step)> {
-        let (view, copies) = (self.view(), self.report.borrow().copies.clone());
-        let in_charge = copies
-            .iter()
-            .filter_map(|(area, copy)| Some((area, copy.standing.as_ref()?)));
-        let in_charge = BTreeMap::from_iter(in_charge.filter(|it| it.1.is_in_charge));
+        let view = self.view();
+        let mut in_charge = BTreeSet::new();
+        for (area, copy) in &self.report.borrow().copies {
+            if let Some(standing) = copy.standing.as_ref().filter(|it| it.is_in_charge) {
+                in_charge.insert(area.clone());
+                if view.is_complete() {
+                    let memory = memories.entry(area.clone()).or_insert_with(Memory::new);
+                    memory.note(standing);
+                }
+            }
+        }
         memories.retain(|area, it| {
-            let stays = it.step.is_some() || in_charge.contains_key(area);
+            let stays = it.step.is_some() || in_charge.contains(area);
             if !stays {
                 self.change_copy(area, |it| it.obstacle = None);
             }
@@ -178,18 +190,7 @@ impl Machine {
         if !view.is_complete() {
             return Vec::new();
         }
-        let (mut layout, mut begun) = (Layout::of(&view), Vec::new());
-        for (area, standing) in &in_charge {
-            let memory = memories.entry((*area).clone()).or_insert_with(Memory::new);
-            memory.note(standing);
-            let standby = match &memory.step {
-                Some(Step::Standby(machine)) => Some(machine.clone()),
-                _ => memory.standby.clone(),
-            };
-            layout
-                .0
-                .insert((*area).clone(), (self.name.clone(), standby));
-        }
+        let (mut layout, mut begun) = (None, Vec::new());
         let patience = Duration::from_secs(self.peers.settings.borrow().replace_after_s.into());
         // Those that have waited longest go first, so that a few that are stuck hold up no others.
         let idle = memories
@@ -201,41 +202,57 @@ impl Machine {
             let memory = &memories[&area];
             let case = Case {
                 view: &view,
-                layout: &layout,
                 area: &area,
                 standby: memory.standby.as_deref(),
                 is_overdue: memory.in_step_at.elapsed() > patience,
                 shunned: &memory.shunned,
                 failures: memory.failures,
             };
-            let Some(step) = case.next_step().filter(|_| view.orders.lets_run(&area)) else {
+            let Some(need) = case.need().filter(|_| view.orders.lets_run(&area)) else {
                 self.change_copy(&area, |it| it.obstacle = None);
                 continue;
             };
-            let is_alike =
-                |it: &&Step| std::mem::discriminant(*it) == std::mem::discriminant(&step);
-            if step == Step::EndMove {
-                tracing::info!(area, "its move has ended");
-                self.change_orders(|it| it.end_move(&area));
-                memories.get_mut(&area).expect("it is idle").failures = 0;
-            } else if memories
-                .values()
-                .flat_map(|it| &it.step)
-                .filter(is_alike)
-                .count()
-                < AT_ONCE
-            {
-                if let Step::Standby(machine) = &step {
-                    layout
-                        .0
-                        .insert(area.clone(), (self.name.clone(), Some(machine.clone())));
+            let is_handover = need == Need::Step(Step::HandOver);
+            let is_alike = |it: &&Step| (**it == Step::HandOver) == is_handover;
+            let under_way = memories.values().flat_map(|it| &it.step).filter(is_alike);
+            let step = match need {
+                Need::Step(Step::EndMove) => {
+                    tracing::info!(area, "its move has ended");
+                    self.change_orders(|it| it.end_move(&area));
+                    memories.get_mut(&area).expect("it is idle").failures = 0;
+                    continue;
                 }
-                self.change_copy(&area, |it| it.is_moving = true);
-                memories.get_mut(&area).expect("it is idle").step = Some(step.clone());
-                begun.push((area, step));
+                _ if under_way.count() >= AT_ONCE => continue,
+                Need::Step(step) => step,
+                Need::AnyStandby => {
+                    let layout = layout.get_or_insert_with(|| self.layout(&view, memories));
+                    let Some(machine) = case.choose(layout) else {
+                        continue;
+                    };
+                    Step::Standby(machine.into())
+                }
+            };
+            if let (Some(Layout(layout)), Step::Standby(machine)) = (&mut layout, &step) {
+                layout.insert(area.clone(), (self.name.clone(), Some(machine.clone())));
             }
+            self.change_copy(&area, |it| it.is_moving = true);
+            memories.get_mut(&area).expect("it is idle").step = Some(step.clone());
+            begun.push((area, step));
         }
         begun
+    }
+
+    /// As it will be once this machine's steps have ended.
+    fn layout(&self, view: &View, memories: &BTreeMap<String, Memory>) -> Layout {
+        let mut layout = Layout::of(view);
+        for (area, memory) in memories {
+            let standby = match &memory.step {
+                Some(Step::Standby(machine)) => Some(machine.clone()),
+                _ => memory.standby.clone(),
+            };
+            layout.0.insert(area.clone(), (self.name.clone(), standby));
+        }
+        layout
     }
 
     async fn take_step(&self, area: &str, step: &Step) -> Result<()> {
