@@ -44,7 +44,7 @@ pub async fn claim(
                     let is_lent = succeeds.iter().any(|it| !own.contains(it));
                     let claim = Claim {
                         start: start.clone(),
-                        keeps: site.keeps().await.filter(|_| !succeeds.is_empty()),
+                        keeps: site.keeps(succeeds.is_empty()).await,
                         succeeds,
                     };
                     let outcome = tokio::select! {

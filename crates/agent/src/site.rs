@@ -233,8 +233,8 @@ pub trait Site: Send + Sync {
         None
     }
 
-    /// The summary that may stay current over a claim with those tokens, since it answers this input too.
-    fn keeps(self: &Arc<Self>) -> impl Future<Output = Option<Digest>> + Send {
+    /// The summary that may stay current over a claim, since it answers this input too. A takeover is a claim with no token.
+    fn keeps(self: &Arc<Self>, _is_takeover: bool) -> impl Future<Output = Option<Digest>> + Send {
         async { None }
     }
 

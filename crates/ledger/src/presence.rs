@@ -122,6 +122,16 @@ impl Ledger {
         Ok(())
     }
 
+    /// What a claim that names a summary and no token comes to, once the active copy has gone unheard. The
+    /// replica that finds that lends it the token, so the log needs no rule of its own for a takeover.
+    pub fn as_takeover(&self, claim: &Claim) -> Claim {
+        let is_heir = claim.succeeds.is_empty() && claim.keeps.is_some();
+        let area = self.areas.get(&claim.start.area).filter(|_| is_heir);
+        let mut claim = claim.clone();
+        claim.succeeds.extend(area.map(|it| it.start_token));
+        claim
+    }
+
     pub(crate) fn claim(&mut self, claim: Claim, is_unheard: bool, step: &mut Step) -> Outcome {
         if !is_unheard {
             self.check_vacant(&claim)?;

@@ -281,9 +281,12 @@ impl Site for StationRunner {
         self.pool_place().map(|it| it.may_claim())
     }
 
-    async fn keeps(self: &Arc<Self>) -> Option<Digest> {
+    async fn keeps(self: &Arc<Self>, is_takeover: bool) -> Option<Digest> {
         let pair = self.pair.clone()?;
-        let left = (*lock(&pair.keeps))?;
+        let left = match is_takeover {
+            true => pair.left_by_lost_copy()?,
+            false => (*lock(&pair.keeps))?,
+        };
         self.catch_up(&pair).await;
         let answers = self.blocking(move |it| it.has_inputs_of_summary(&pair));
         answers.await.then_some(left)

@@ -88,8 +88,11 @@ impl Client {
             |incarnation: u64, token| Digest::of(format!("{incarnation} {token}").as_bytes());
         line["start"] = json!(mark(start.previous + 1, start.token));
         if let Some(claim) = claim.filter(|it| it.keeps.is_some()) {
-            let marks = claim.succeeds.iter().map(|it| mark(start.previous, *it));
-            (line["keeps"], line["succeeds"]) = (json!(claim.keeps), json!(Vec::from_iter(marks)));
+            line["keeps"] = json!(claim.keeps);
+            if !claim.succeeds.is_empty() {
+                let marks = claim.succeeds.iter().map(|it| mark(start.previous, *it));
+                line["succeeds"] = json!(Vec::from_iter(marks));
+            }
         }
         self.write(line, call).await?;
         Ok(Session {

@@ -18,15 +18,18 @@ impl Visit<'_> {
     /// round of the replicas. If this one lags, the copy only waits a little longer.
     pub async fn claim(self, claim: Claim) -> Result<Done, Error> {
         self.check_is(&claim.start.area)?;
-        let look = |ledger: &Ledger| Ok(ledger.check_vacant(&claim));
+        let look = |ledger: &Ledger| {
+            let held = ledger.check_vacant(&claim).err();
+            Ok(held.map(|refusal| (refusal, ledger.as_takeover(&claim))))
+        };
         self.screen().await?;
-        let held = self.peek(look)?.err();
-        if let Some(refusal) = held.clone()
-            && !self.replica.leader.may_take_over(&claim.start).await?
-        {
-            return Err(refusal.into());
-        }
-        let claim = Command::Claim(claim, held.is_some());
+        let claim = match self.peek(look)? {
+            None => Command::Claim(claim, false),
+            Some((_, takeover)) if self.replica.leader.may_take_over(&claim.start).await? => {
+                Command::Claim(takeover, true)
+            }
+            Some((refusal, _)) => return Err(refusal.into()),
+        };
         self.propose(claim, None).await.map(|_| Done {})
     }
 

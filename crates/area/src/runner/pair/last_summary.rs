@@ -1,6 +1,7 @@
 //! The last summary, which a successor takes over with no solving if it answers its own input too.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use agent::{Proof, Setting};
 use certificate::Evidence;
@@ -13,7 +14,15 @@ use station::state::{Event, State};
 use summary::{Digest, Summary};
 
 use super::Pair;
-use crate::runner::StationRunner;
+use crate::runner::{StationRunner, lock};
+
+impl Pair {
+    /// The last summary of an active copy that no longer answers, if this one has been sent its proof.
+    pub fn left_by_lost_copy(&self) -> Option<Digest> {
+        let digest = self.outbox.borrow().0.proved.as_ref()?.digest;
+        (self.is_heir.load(Relaxed) && lock(&self.stock).has(digest)).then_some(digest)
+    }
+}
 
 impl StationRunner {
     pub(in crate::runner) fn leave_for_successor(&self, case: &Case, proof: &Proof) {

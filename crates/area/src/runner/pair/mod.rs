@@ -75,6 +75,8 @@ pub struct Pair {
     given: Mutex<Option<(Instant, Vec<u64>)>>,
     /// The summary that it then left to this one.
     pub keeps: Mutex<Option<Digest>>,
+    /// Whether the other copy didn't answer when this one last conferred, and had sent it the record of the last incarnation.
+    is_heir: AtomicBool,
     /// The writer of the other copy's record, when this one last conferred with it.
     others_writer: AtomicU64,
     /// When this copy last gave way by itself. Two that are both unfit must not take turns fast.
@@ -141,6 +143,7 @@ impl Pair {
             defers_until: Instant::now().into(),
             given: Mutex::default(),
             keeps: Mutex::default(),
+            is_heir: false.into(),
             others_writer: 0.into(),
             gave_way_at: Mutex::default(),
             was_given_way: Notify::new(),
@@ -290,6 +293,7 @@ impl Pair {
     ) -> Result<Vec<u64>, &'static str> {
         let now = Instant::now();
         self.refusals.own.store(false, Relaxed);
+        self.is_heir.store(false, Relaxed);
         let before = lock(&self.answered_at).replace(now);
         if previous > 0 && before.is_none_or(|it| now > it + RECENT) {
             *lock(&self.defers_until) = now + HEAD_START;
@@ -309,11 +313,16 @@ impl Pair {
         }
         let other = timeout(ANSWER, self.ask()).await;
         let is_early = now < *lock(&self.defers_until);
-        let was_last = {
+        let (has_last_record, is_foreign) = {
             let record = &self.outbox.borrow().0;
-            record.writer == previous && !record.is_foreign && !has_missed_input
+            (
+                record.writer == previous && !has_missed_input,
+                record.is_foreign,
+            )
         };
+        let was_last = has_last_record && !is_foreign;
         let Ok(Ok(other)) = other else {
+            self.is_heir.store(has_last_record && is_foreign, Relaxed);
             return match (was_last, is_early) {
                 (true, _) => Ok(tokens),
                 (false, true) => {

@@ -315,10 +315,40 @@ async fn a_successor_keeps_a_summary_only_for_the_same_input() {
         copies.ship().await;
         let (station, left) = (&copies.standby.station, Some(Digest::of(b"")));
         *lock(&station.pair.as_ref().unwrap().keeps) = left;
-        assert_eq!(station.keeps().await, left);
+        assert_eq!(station.keeps(false).await, left);
         copies.standby.put(name, text);
-        assert_eq!(station.keeps().await.is_some(), is_kept, "{text}");
+        assert_eq!(station.keeps(false).await.is_some(), is_kept, "{text}");
     }
+}
+
+#[tokio::test]
+async fn a_standby_keeps_a_lost_copys_summary_only_with_its_proof_and_its_input() {
+    let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    let (proof, standby) = (copies.active.pass(-2.0).await, &copies.standby);
+    let left_after = async |incarnation| {
+        _ = standby.station.confer(incarnation, Vec::new()).await;
+        standby.station.keeps(true).await
+    };
+    copies.ship().await;
+    copies.wires[1].lead_to(None);
+    assert_eq!(left_after(1).await, None);
+
+    let digest = Digest::of(&proof.summary);
+    let store = store::Store::new(copies.active.station.around.disk.clone());
+    store.save_proof(1, digest, &proof.private).await.unwrap();
+    let has_proof = |it: &Rig| {
+        it.station
+            .pair
+            .as_ref()
+            .unwrap()
+            .left_by_lost_copy()
+            .is_some()
+    };
+    copies.ship_until(has_proof).await;
+    assert_eq!(left_after(1).await, Some(digest));
+    assert_eq!(left_after(2).await, None);
+    standby.put("outages.csv", FARM_IS_OUT);
+    assert_eq!(left_after(1).await, None);
 }
 
 #[tokio::test]
