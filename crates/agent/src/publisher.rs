@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::maybe_done;
 use ledger::{AreaView, Limits, Rule};
 use protocol::{Error, Submission};
-use summary::{Basis, Digest, FallbackReason, Quality};
+use summary::{Basis, Digest, FallbackReason, Quality, Summary};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -215,11 +215,20 @@ impl<S: Site> Work<'_, S> {
         inherited: Option<Proof>,
     ) -> Result<Infallible, Error> {
         if let (Ok(study), Some(proof)) = (&study, inherited) {
+            let quality = Summary::decode(&proof.summary).map_or(Quality::Full, |it| it.quality);
             match self.is_kept {
-                true => self.note_saved(self.sent.version.load(Relaxed), Quality::Full),
-                false => self.save(study, Quality::Full, proof).await?,
+                true => self.note_saved(self.sent.version.load(Relaxed), quality),
+                false => self.save(study, quality, proof).await?,
             }
             tracing::info!("the last summary still answers its input");
+            if quality == Quality::Coarse {
+                let confined = self.task.limits.map(|it| study.day.within(it));
+                let day = confined.as_ref().unwrap_or(&study.day);
+                match self.agent.site.summarise(day, None).await {
+                    Ok(proof) => self.save(study, Quality::Full, proof).await?,
+                    Err(cause) => tracing::warn!(cause, "only a coarse summary stands"),
+                }
+            }
             return pending().await;
         }
         let cause = match study {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use agent::{Files, Input, Pass, Progress, Proof, Rejection, Setting, Site, Study};
 use certificate::Evidence;
 use dispatcher::Pause;
+use futures::future::maybe_done;
 use grid::Doubt;
 use jiff::Timestamp;
 use ledger::Fallback;
@@ -410,10 +411,23 @@ impl Site for StationRunner {
         let time = self.horizon.borrow().clock.time(self.now());
         let gate = self.studied.borrow().as_ref().and_then(|it| it.1);
         let to_gate = gate.and_then(|it| it.duration_since(time).try_into().ok());
-        let proof = self
-            .solver
-            .summarise(case.clone(), to_gate, coarse, settled)
-            .await;
+        let (sender, made) = oneshot::channel();
+        let sender = coarse.as_ref().map(|_| sender);
+        let mut pass_on_coarse = std::pin::pin!(maybe_done(async {
+            if let Some((coarse, proof)) = coarse.zip(made.await.ok()) {
+                self.leave_for_successor(case, &proof);
+                _ = coarse.send(proof);
+            }
+        }));
+        let mut full =
+            std::pin::pin!((self.solver).summarise(case.clone(), to_gate, sender, settled));
+        let proof = std::future::poll_fn(|context| {
+            let full = full.as_mut().poll(context);
+            // A coarse one stands if the full one fails.
+            _ = pass_on_coarse.as_mut().poll(context);
+            full
+        })
+        .await;
         if let Some((start, used)) = lock(&self.solver.quota_budget).to_save() {
             self.post.send(Event::Quota(start, used));
         }

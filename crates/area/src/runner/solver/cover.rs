@@ -22,6 +22,8 @@ pub struct Cover {
     /// Whether that was by the summary that now counts.
     is_checked: bool,
     has_coarse: bool,
+    /// Whether that is another process's, and no run has gone on from it yet.
+    is_inherited: bool,
 }
 
 struct Proved {
@@ -56,13 +58,29 @@ impl Cover {
             covered: case.clone(),
             is_checked: true,
             has_coarse: false,
+            is_inherited: false,
         }
     }
 
     pub fn proved(case: &Case, parts: (Summary, Evidence)) -> Self {
+        let has_coarse = parts.0.quality == Quality::Coarse;
         Self {
             proved: Some(Proved::new(case, parts)),
+            has_coarse,
+            is_inherited: has_coarse,
             ..Self::new(case)
+        }
+    }
+
+    /// For a new run. Another process's coarse summary of that case stands until the run's is saved.
+    fn after(last: Option<Self>, case: &Case) -> Self {
+        match last.filter(|it| it.is_inherited && it.case.study() == case.study()) {
+            Some(last) => Self {
+                case: case.clone(),
+                is_inherited: false,
+                ..last
+            },
+            None => Self::new(case),
         }
     }
 
@@ -133,6 +151,11 @@ impl Cover {
 }
 
 impl Solver {
+    pub(super) fn renew_cover(&self, case: &Case, may_go_on: bool) {
+        let mut cover = lock(&self.cover);
+        *cover = Some(Cover::after(cover.take().filter(|_| may_go_on), case));
+    }
+
     /// Returns whether other readings are covered now.
     pub fn note_full_saved(&self) -> bool {
         let mut cover = lock(&self.cover);

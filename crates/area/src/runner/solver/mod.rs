@@ -170,7 +170,7 @@ impl Solver {
                 .map(|it| it.1),
             threads: self.threads,
         };
-        *lock(&self.cover) = Some(Cover::new(&case));
+        self.renew_cover(&case, coarse.is_none());
         *lock(&self.coarse) = None;
         settled.await;
         let outcome = self.run(case.clone(), outlook, coarse).await;
