@@ -25,7 +25,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::runner::telecontrol::RequestServer;
-use crate::runner::{Remote, StationRunner, hand_over};
+use crate::runner::{Remote, StationRunner, hand_over, relieve};
 
 /// The machine tries again, and meanwhile lets other areas move.
 const HANDING_OVER: Duration = Duration::from_secs(20);
@@ -54,6 +54,7 @@ pub fn routes(own: Own) -> Router {
         .route(routes::OUTPUTS, get(outputs))
         .route(routes::STANDBY, post(choose_standby))
         .route(routes::HAND_OVER, post(give_up))
+        .route(routes::RELIEVE, post(seek_relief))
         .route(routes::PASS_ON, post(pass_on))
         .route(routes::RECOVER, post(recover))
         .route(routes::GATEWAY, post(gateway))
@@ -120,6 +121,12 @@ async fn give_up(State(own): Shared) -> Result<(), Failure> {
     let remote = remote.ok_or_else(|| anyhow::anyhow!("it has no standby"))?;
     hand_over(&own.area, &own.client, remote, HANDING_OVER).await?;
     Ok(())
+}
+
+async fn seek_relief(State(own): Shared) -> Result<(), Failure> {
+    let remote = own.remote.as_ref();
+    let remote = remote.ok_or_else(|| anyhow::anyhow!("it has no standby"))?;
+    Ok(relieve(&own.area, &own.client, remote).await?)
 }
 
 async fn pass_on(State(own): Shared, machine: String) -> Result<(), Failure> {

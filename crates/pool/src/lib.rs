@@ -24,6 +24,7 @@ mod overview;
 mod parcel;
 mod peers;
 pub mod placement;
+mod relief;
 mod report;
 pub mod routes;
 mod settings;

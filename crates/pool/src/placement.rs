@@ -19,7 +19,7 @@ const SMALL: f64 = 0.02;
 const WORTH_S: f64 = 2.0;
 const WORTH: f64 = 0.08;
 /// What an area is taken to cost while none has measured that.
-const USUAL_COST_S: f64 = 0.5;
+pub(crate) const USUAL_COST_S: f64 = 0.5;
 /// Any figure will do while no machine has been measured, since it cancels out.
 const USUAL_PER_PROCESSOR_SECOND: f64 = 10_000.0;
 
@@ -179,7 +179,12 @@ impl Layout {
     }
 
     /// Each step takes one area to the least loaded machine, by a handover alone where that will do.
-    fn even_out(&mut self, scales: &Scales, movable: &BTreeSet<&str>) {
+    fn even_out(
+        &mut self,
+        scales: &Scales,
+        movable: &BTreeSet<&str>,
+        takes: impl Fn(&str) -> bool,
+    ) {
         let loads = self.loads(scales);
         let work = loads
             .iter()
@@ -191,7 +196,8 @@ impl Layout {
         }
         loop {
             let loads = self.loads(scales);
-            let Some((&to, &least)) = loads.iter().min_by(|a, b| a.1.total_cmp(b.1)) else {
+            let takers = loads.iter().filter(|it| takes(it.0));
+            let Some((&to, &least)) = takers.min_by(|a, b| a.1.total_cmp(b.1)) else {
                 return;
             };
             let merit = |(area, (active, standby)): (&String, &Pair)| {
@@ -267,7 +273,9 @@ pub(crate) fn worthwhile_moves(view: &View) -> BTreeMap<String, Pair> {
         view.has_standby(area) && view.running(area).is_some_and(|it| !it.1.is_summarising)
     });
     let mut after = before.clone();
-    after.even_out(&scales, &movable);
+    after.even_out(&scales, &movable, |it| {
+        !view.machines[it].report.was_relieved
+    });
     let [was, will_be] =
         [&before, &after].map(|it| it.loads(&scales).into_values().fold(0.0, f64::max));
     let is_worth_it = was - will_be >= WORTH_S.max(WORTH * was);
@@ -280,7 +288,7 @@ fn balance_by(view: &View, scales: &Scales) -> BTreeMap<String, Pair> {
     let mut movable = view.areas();
     movable.retain(|it| view.running(it).is_some_and(|it| it.1.homes.is_some()));
     let mut after = before.clone();
-    after.even_out(scales, &movable);
+    after.even_out(scales, &movable, |_| true);
     after.spread_standbys(&machines, &movable);
     after.0.retain(|area, pair| before.0[area] != *pair);
     after.0
@@ -395,7 +403,7 @@ pub(crate) mod tests {
     }
 
     /// As a pool has it that nobody has measured.
-    fn unmeasured(cores: &[f64], costs: &[f64], layout: &Layout) -> View {
+    pub fn unmeasured(cores: &[f64], costs: &[f64], layout: &Layout) -> View {
         let mut view = view_of(cores, costs, layout);
         for sight in view.machines.values_mut() {
             let report = Arc::make_mut(&mut sight.report);
@@ -444,6 +452,15 @@ pub(crate) mod tests {
         (layout.0.values_mut()).for_each(|it| *it = ("m0".into(), Some("m1".into())));
         let moves = |cost| worthwhile_moves(&unmeasured(&[2.0; 2], &[cost; 12], &layout)).len();
         assert_eq!([moves(0.5), moves(1.0)], [0, 6]);
+    }
+
+    #[test]
+    fn what_a_slow_machine_has_left_to_others_in_a_storm_does_not_come_back() {
+        let mut layout = by_count(12, 2);
+        (layout.0.values_mut()).for_each(|it| *it = ("m0".into(), Some("m1".into())));
+        let mut view = unmeasured(&[2.0; 2], &[1.0; 12], &layout);
+        Arc::make_mut(&mut view.machines.get_mut("m1").unwrap().report).was_relieved = true;
+        assert_eq!(worthwhile_moves(&view), BTreeMap::new());
     }
 
     #[test]

@@ -68,6 +68,8 @@ pub struct Report {
     pub speed: Option<Speed>,
     /// Those that it may use, less what its host has lately taken. They stand in for a measurement.
     pub cores: f64,
+    /// Whether others have lately had to finish its storm. It is then given no areas unless a person asks.
+    pub was_relieved: bool,
     pub copies: BTreeMap<String, Copy>,
     pub orders: Orders,
 }

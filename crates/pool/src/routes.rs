@@ -20,6 +20,8 @@ pub const OUTPUTS: &str = "/pool/outputs";
 /// Makes the machine that the body names the standby.
 pub const STANDBY: &str = "/pool/standby";
 pub const HAND_OVER: &str = "/pool/hand-over";
+/// The same, but only at once, and only while its full summary has yet to come and a coarse one stands.
+pub const RELIEVE: &str = "/pool/relieve";
 /// Fails until the copy on the machine that the body names has all that this one holds.
 pub const PASS_ON: &str = "/pool/pass-on";
 pub const RECOVER: &str = "/pool/recover";

@@ -44,7 +44,7 @@ pub use exit::stop_early;
 use intake::Intake;
 use outputs_timestamp::OutputsTimestamp;
 use pair::Pair;
-pub use pair::{Remote, hand_over};
+pub use pair::{Remote, hand_over, relieve};
 use readers::Trust;
 use rehearsals::Rehearsals;
 use solver::Solver;

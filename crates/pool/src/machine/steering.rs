@@ -16,12 +16,14 @@ use tokio::time::{Instant, interval, timeout};
 use super::Machine;
 use crate::folders::read_config;
 use crate::placement::Layout;
-use crate::{Duty, Order, Remedy, Standing, View, http, parcel, routes};
+use crate::{Duty, Order, Remedy, Standing, View, http, parcel, relief, routes};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Of each kind of step, so that handovers that wait for a gate hold up no new standby. After a
 /// handover, any successor may need a core for a new summary.
 const AT_ONCE: usize = 8;
+/// Each of those has a core waiting for it.
+const RELIEVED_AT_ONCE: usize = 32;
 /// So many tries outlast a restart of the machine that it is to go to.
 const MOST_FAILURES: usize = 5;
 const RETRY: Duration = Duration::from_secs(2);
@@ -29,12 +31,18 @@ const RETRY: Duration = Duration::from_secs(2);
 const SETTLING: Duration = Duration::from_millis(500);
 /// Longer than an area takes to give a step up.
 const PATIENCE: Duration = Duration::from_mins(3);
+/// An area that has come this lately is not passed on in a storm.
+const NEWCOMER: Duration = Duration::from_secs(30);
+/// How long a machine is known for having needed relief. It spans a cycle's storm and the next.
+const BEHIND_FOR: Duration = Duration::from_mins(30);
 
 #[derive(Clone, Debug, PartialEq)]
 enum Step {
     /// The machine gets the area's folder if it lacks it, and becomes its standby.
     Standby(String),
     HandOver,
+    /// A handover in a storm, to a standby whose machine is idle.
+    Relieve,
     EndMove,
 }
 
@@ -47,6 +55,7 @@ enum Need {
 
 /// What it remembers of one active area.
 struct Memory {
+    since: Instant,
     standby: Option<String>,
     /// When that was last up to date, or was chosen.
     in_step_at: Instant,
@@ -130,6 +139,7 @@ impl Case<'_> {
 impl Memory {
     fn new() -> Self {
         Self {
+            since: Instant::now(),
             standby: None,
             in_step_at: Instant::now(),
             shunned: BTreeSet::new(),
@@ -151,16 +161,24 @@ impl Memory {
 impl Machine {
     pub(super) async fn keep_steering(&self) -> Infallible {
         let (mut memories, mut steps) = (BTreeMap::new(), FuturesUnordered::new());
-        let mut ticks = interval(LOOK_EVERY);
+        let (mut ticks, mut relieved_at) = (interval(LOOK_EVERY), None::<Instant>);
         let take = async |(area, step): (String, Step)| {
             let outcome = timeout(PATIENCE, self.take_step(&area, &step)).await;
             (outcome.context("it doesn't answer").flatten(), area, step)
         };
         loop {
             tokio::select! {
-                _ = ticks.tick() => steps.extend(self.plan(&mut memories).into_iter().map(&take)),
+                _ = ticks.tick() => {
+                    steps.extend(self.plan(&mut memories).into_iter().map(&take));
+                    steps.extend(self.plan_relief(&mut memories).into_iter().map(&take));
+                    let is_behind = relieved_at.is_some_and(|it| it.elapsed() < BEHIND_FOR);
+                    self.change_report(|it| std::mem::replace(&mut it.was_relieved, is_behind) != is_behind);
+                }
                 Some((outcome, area, step)) = steps.next() => {
                     let memory = memories.get_mut(&area).expect("it stays while its step lasts");
+                    if step == Step::Relieve && outcome.is_ok() {
+                        relieved_at = Some(Instant::now());
+                    }
                     self.end_step(&area, step, outcome, memory);
                 }
             }
@@ -213,7 +231,7 @@ impl Machine {
                 continue;
             };
             let is_handover = need == Need::Step(Step::HandOver);
-            let is_alike = |it: &&Step| (**it == Step::HandOver) == is_handover;
+            let is_alike = |it: &&Step| matches!(it, Step::Standby(_)) != is_handover;
             let under_way = memories.values().flat_map(|it| &it.step).filter(is_alike);
             let step = match need {
                 Need::Step(Step::EndMove) => {
@@ -242,6 +260,34 @@ impl Machine {
         begun
     }
 
+    fn plan_relief(&self, memories: &mut BTreeMap<String, Memory>) -> Vec<(String, Step)> {
+        let view = self.view();
+        if !self.peers.settings.borrow().balance {
+            return Vec::new();
+        }
+        let is_leaving = |it: &Memory| it.step == Some(Step::Relieve);
+        let may_leave = |area: &str| {
+            let is_free = |it: &Memory| {
+                it.step.is_none() && it.due <= Instant::now() && it.since.elapsed() > NEWCOMER
+            };
+            memories.get(area).is_some_and(is_free) && *view.orders.of_area(area) == Order::Run
+        };
+        let room =
+            RELIEVED_AT_ONCE.saturating_sub(memories.values().filter(|it| is_leaving(it)).count());
+        let own = self.report.borrow();
+        let chosen = relief::choose(
+            &view,
+            &own,
+            |it| memories.get(it).is_some_and(is_leaving),
+            may_leave,
+        );
+        let begin = |area: &str| {
+            memories.get_mut(area).expect("it is free").step = Some(Step::Relieve);
+            (area.to_owned(), Step::Relieve)
+        };
+        chosen.into_iter().take(room).map(begin).collect()
+    }
+
     /// As it will be once this machine's steps have ended.
     fn layout(&self, view: &View, memories: &BTreeMap<String, Memory>) -> Layout {
         let mut layout = Layout::of(view);
@@ -268,6 +314,7 @@ impl Machine {
                 }
                 http::post(routes::STANDBY, machine.clone())
             }
+            Step::Relieve => http::post(routes::RELIEVE, ()),
             _ => http::post(routes::HAND_OVER, ()),
         };
         let ask = async { http::read(self.send(area, request).await?).await.map(drop) };
@@ -306,7 +353,14 @@ impl Machine {
 
     fn end_step(&self, area: &str, step: Step, outcome: Result<()>, memory: &mut Memory) {
         let obstacle = outcome.err().map(|it| format!("{it:#}"));
+        let pause = if obstacle.is_none() { SETTLING } else { RETRY };
+        (memory.step, memory.due) = (None, Instant::now() + pause);
         match (step, &obstacle) {
+            (Step::Relieve, None) => {
+                tracing::info!(area, "its standby's machine is idle, so that takes it")
+            }
+            // Nobody has asked for it, so nothing is wrong.
+            (Step::Relieve, Some(cause)) => return tracing::debug!(area, "it stays: {cause}"),
             (Step::Standby(machine), None) => {
                 tracing::info!(area, "its standby is on {machine}");
                 (memory.shunned, memory.failures) = Default::default();
@@ -319,8 +373,6 @@ impl Machine {
             (_, None) => tracing::info!(area, "it is handed over"),
             (_, Some(cause)) => tracing::info!(area, "it has yet to be handed over: {cause}"),
         }
-        let pause = if obstacle.is_none() { SETTLING } else { RETRY };
-        (memory.step, memory.due) = (None, Instant::now() + pause);
         self.change_copy(area, |it| (it.is_moving, it.obstacle) = (false, obstacle));
     }
 }

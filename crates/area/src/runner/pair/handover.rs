@@ -15,7 +15,7 @@ use protocol::Client;
 use protocol::calls::Span;
 use station::state::{State, TICK};
 use station::status::MACHINE;
-use summary::Basis;
+use summary::{Basis, Quality};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::messages::{CopyStatus, Remote, Request, Role};
@@ -24,6 +24,9 @@ use super::{Pair, RECENT};
 use crate::runner::{StationRunner, lock};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// While a gate holds a handover up, its looks would only load the registry.
+const LOOK_AT_GATE_EVERY: Duration = Duration::from_millis(500);
+const RELIEVING: Duration = Duration::from_secs(10);
 /// How long a copy is unfit before it gives way, and how long it then waits before it does so again.
 const UNFIT_FOR: Duration = Duration::from_secs(5);
 const REST: Duration = Duration::from_mins(1);
@@ -67,15 +70,30 @@ impl Looks {
 /// Returns once the other copy runs the area, with outputs and with a summary if `own` had one that its
 /// feed left standing. Says whether `own` was active.
 pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duration) -> Result<bool> {
+    pass(area, client, own, limit, false).await
+}
+
+/// Leaves the full summary to the other copy. It fails, rather than wait or risk the coarse one that stands.
+pub async fn relieve(area: &str, client: &Client, own: &Remote) -> Result<()> {
+    pass(area, client, own, RELIEVING, true).await.map(drop)
+}
+
+async fn pass(
+    area: &str,
+    client: &Client,
+    own: &Remote,
+    limit: Duration,
+    is_relief: bool,
+) -> Result<bool> {
     let (deadline, mut had_summary) = (Instant::now() + limit, None);
     // Since when it has been clear of any gate, and whether one is known to be near.
     let (mut clear_since, mut is_at_gate) = (None::<(u64, Instant)>, false);
     // What the old copy alone had when it gave way. Its machine may be stopped once this has ended.
     let mut owed = None::<Vec<documents::Id>>;
-    let mut advance = async || {
+    let mut advance = async |is_at_gate: &mut bool, had_summary: &mut Option<bool>| {
         let waited = clear_since.map_or(Duration::ZERO, |it| it.1.elapsed());
         let ours: CopyStatus = own
-            .call(Request::Look((!is_at_gate).then_some(waited)))
+            .call(Request::Look((!*is_at_gate).then_some(waited)))
             .await
             .context("this machine's copy")?;
         let other = own.at(&ours.peer.context("it has no standby yet")?);
@@ -100,7 +118,7 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
                 "the other copy has yet to write outputs"
             );
             ensure!(
-                theirs.saved_in.is_some() || had_summary != Some(true),
+                theirs.saved_in.is_some() || *had_summary != Some(true),
                 "the other copy is active, but has no summary: {}",
                 theirs.trouble.as_deref().unwrap_or("it is at work")
             );
@@ -113,11 +131,11 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
         );
         let soon = ours.time + CLEAR_OF_GATE;
         let is_near = (foresee_gate(client, &view.cycle).await?).is_some_and(|it| it < soon);
-        is_at_gate = is_near || view.cycle.closed_at.is_some() || !view.owed.is_empty();
+        *is_at_gate = is_near || view.cycle.closed_at.is_some() || !view.owed.is_empty();
         // The standby must have that schedule's orders, whatever else is on its way.
         let is_after_gate =
-            (clear_since.take_if(|it| is_at_gate || it.0 != view.cycle.number)).is_some();
-        if !is_at_gate {
+            (clear_since.take_if(|it| *is_at_gate || it.0 != view.cycle.number)).is_some();
+        if !*is_at_gate {
             clear_since.get_or_insert((view.cycle.number, Instant::now()));
         }
         if let Some(cause) = ours.lag.or(theirs
@@ -127,7 +145,7 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
             bail!("the standby is not ready: {cause}");
         }
         ensure!(
-            !is_at_gate,
+            !*is_at_gate,
             "a gate is near, or its schedule has yet to be verified"
         );
         ensure!(!is_after_gate, "a cycle has just ended");
@@ -145,19 +163,36 @@ pub async fn hand_over(area: &str, client: &Client, own: &Remote, limit: Duratio
             "the standby has yet to get the proof"
         );
         let keeps = keeps.filter(|it| theirs.proved == Some(*it));
+        let is_coarse = matches!(
+            view.status.basis,
+            Basis::Summary {
+                quality: Quality::Coarse,
+                ..
+            }
+        );
+        ensure!(
+            !is_relief || is_coarse && keeps.is_some(),
+            "it has no coarse summary to leave"
+        );
         other
             .call::<()>(Request::GiveWay(vec![token], keeps))
             .await?;
-        had_summary = Some(has_summary && !is_outrun);
+        *had_summary = Some(has_summary && !is_outrun);
         bail!("the standby has yet to take over")
     };
     let mut cause = anyhow::anyhow!("a copy or the registry doesn't answer");
-    while let Ok(outcome) = timeout_at(deadline, advance()).await {
+    while let Ok(outcome) = timeout_at(deadline, advance(&mut is_at_gate, &mut had_summary)).await {
         match outcome {
             Err(error) => cause = error,
             done => return done,
         }
-        if timeout_at(deadline, sleep(LOOK_EVERY)).await.is_err() {
+        let pause = if is_at_gate {
+            LOOK_AT_GATE_EVERY
+        } else {
+            LOOK_EVERY
+        };
+        let has_given_way = had_summary.is_some();
+        if is_relief && !has_given_way || timeout_at(deadline, sleep(pause)).await.is_err() {
             break;
         }
     }

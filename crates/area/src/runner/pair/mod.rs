@@ -41,7 +41,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 pub use confirm::NoteRequests;
-pub use handover::hand_over;
+pub use handover::{hand_over, relieve};
 pub use lacks::Counting;
 use messages::{CopyStatus, Freshness, Origin, Request};
 pub use messages::{Remote, Role};
