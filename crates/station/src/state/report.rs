@@ -130,11 +130,14 @@ impl State {
         for (file, cause) in unused.chain(judged) {
             refused.insert(file.to_owned(), cause);
         }
-        for (file, cause) in refused
-            .iter()
-            .filter(|it| last.refused.get(it.0) != Some(it.1))
-        {
-            tracing::warn!(file, cause, "an input was refused");
+        for (file, cause) in &refused {
+            // A standby may hear of a document just before it gets it. The active copy warns if that lasts.
+            let is_told =
+                |waiting: &Option<_>| waiting.is_none() || self.missed().get(file) != Some(cause);
+            let was_told = last.refused.get(file) == Some(cause) && is_told(&last.waiting);
+            if is_told(&waiting) && !was_told {
+                tracing::warn!(file, cause, "an input was refused");
+            }
         }
 
         let failure = self
