@@ -42,6 +42,7 @@ class Bench:
     def __init__(self, machines: int, areas: int, buses: str, cores: int) -> None:
         sys.path.append(str(ROOT / "tests/bugs"))
         harness = importlib.import_module("harness.pool")
+        self.formats = importlib.import_module("harness.formats")
         harness.Pool.STEP_S = harness.Pool.COMMAND_S = 600
         # Outputs that are over 15 minutes off are the least urgent, and stay so for a whole run.
         harness.Pool.PERIODS_AHEAD = 3
@@ -92,15 +93,10 @@ class Bench:
         return saved
 
     def weather(self) -> bytes:
-        """Scales every figure of every forecast, so that no period's proof can be kept."""
         factor, files = 1 - 0.004 * next(self.storms), {}
         for area in self.pool.areas:
-            head, *rows = self.pool.dated(self.pool.fleet / "areas" / area / "profiles.csv").split()
-            cells = (row.split(",") for row in rows)
-            scaled = (
-                ",".join([it[0], *(f"{factor * float(x):.4f}" for x in it[1:])]) for it in cells
-            )
-            files[area] = {"profiles.csv": "\n".join([head, *scaled])}
+            forecast = self.pool.dated(self.pool.fleet / "areas" / area / "profiles.csv")
+            files[area] = {"profiles.csv": self.formats.scaled_profiles(forecast, factor)}
         return bytes(self.pool.pack(files))
 
     def rest(self) -> None:
@@ -143,6 +139,7 @@ class Bench:
         print(
             f"{name}: slowest {slowest:.1f} s, median {median:.1f} s, ratio {slowest / median:.2f}"
         )
+        print(f"  the machines now run {self.shares()}")
         print(f"  `flexgate areas` took {self.machines_cpu_s() - used:.2f} CPU-s of it")
         return slowest
 
@@ -189,11 +186,11 @@ class Bench:
         return lacking
 
     def slow_machine(self) -> None:
-        self.balance()
         machine = self.pool.running[self.pool.machines[-1]].pid
         with subprocess.Popen([sys.executable, "-c", THIEF, str(machine), "0.4"]) as thief:
             try:
                 self.storm("one at 60%, placed as before")
+                self.storm("one at 60%, once more")
                 self.balance()
                 self.storm("one at 60%, balanced")
             finally:

@@ -1463,6 +1463,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [storage-fixed-q-refused](storage-fixed-q-refused.md) | 3 | fixed |
 | [store-outage-ends-backups-pruning](store-outage-ends-backups-pruning.md) | 3 | fixed |
 | [stores-must-differ-refused](stores-must-differ-refused.md) | 3 | fixed |
+| [storm-leaves-standbys-machine-idle](storm-leaves-standbys-machine-idle.md) | 3 | fixed |
 | [strained-error-too-large](strained-error-too-large.md) | 3 | fixed |
 | [stray-landmark-blocks-power-up](stray-landmark-blocks-power-up.md) | 3 | fixed |
 | [stream-evicted-before-idle](stream-evicted-before-idle.md) | 3 | fixed |
@@ -1474,6 +1475,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [successor-waits-for-unchanged-list](successor-waits-for-unchanged-list.md) | 3 | fixed |
 | [survivor-stops-restored](survivor-stops-restored.md) | 3 | fixed |
 | [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | fixed |
+| [takeover-voids-frozen-summary](takeover-voids-frozen-summary.md) | 3 | fixed |
 | [tar-litter-costs-area](tar-litter-costs-area.md) | 3 | fixed |
 | [tight-play-gets-only-coarse](tight-play-gets-only-coarse.md) | 3 | fixed |
 | [title-with-number-refused](title-with-number-refused.md) | 3 | fixed |

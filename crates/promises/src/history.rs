@@ -41,7 +41,7 @@ pub enum Op {
     },
     Withdraw {
         area: String,
-        /// The digest of a summary that a handover may have left current.
+        /// The digest of a summary that a handover or a takeover may have left current.
         #[serde(default)]
         keeps: Option<String>,
         /// A start's mark, which is made of its incarnation and its token.

@@ -7,15 +7,8 @@ been sent a new forecast meanwhile must not. The control loses no machine.
 import signal
 
 from harness import CONTROL, main, records, until
+from harness.formats import scaled_profiles
 from harness.pool import Pool
-
-
-def halved(profiles):
-    head, *rows = profiles.split()
-    cells = (it.split(",") for it in rows)
-    return "\n".join(
-        [head, *(",".join([it[0], *(f"{float(x) / 2}" for x in it[1:])]) for it in cells)]
-    )
 
 
 def check():
@@ -37,7 +30,7 @@ def check():
     cycle = pool.close()
     if not CONTROL:
         pool.stop("m2")
-    forecast = halved(pool.dated(pool.fleet / "areas" / changed / "profiles.csv"))
+    forecast = scaled_profiles(pool.dated(pool.fleet / "areas" / changed / "profiles.csv"), 0.5)
     pool.post(pool.pack({changed: {"profiles.csv": forecast}}), "m1")
     pool.expect("the takeovers", lambda: CONTROL or set(active().values()) == {"m1"})
     pool.expect("the changed area's news", lambda: not pool.has_summary(changed))

@@ -35,3 +35,10 @@ def meter_text(at, p_mw, q_mvar):
 
 def charge_text(at, held):
     return "time,id,mwh\n" + "".join(f"{at},{name},{mwh}\n" for name, mwh in held.items())
+
+
+def scaled_profiles(text, factor):
+    """A `profiles.csv` with every figure changed, so that no period's proof can be kept."""
+    head, *lines = (it.split(",") for it in text.split())
+    scaled = ([it[0], *(f"{factor * float(x):.4f}" for x in it[1:])] for it in lines)
+    return "\n".join(map(",".join, [head, *scaled]))
