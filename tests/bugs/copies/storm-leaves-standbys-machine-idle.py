@@ -15,7 +15,7 @@ from harness.pool import Pool
 def check():
     cores = [str(it) for it in sorted(os.sched_getaffinity(0))]
     pinned = {"m1": ",".join(cores[1:3] or cores), "m2": cores[0]}
-    pool = Pool(machines=2, areas=32, buses="1500-2500", cores=pinned, generate=["--mix=plain"])
+    pool = Pool(machines=2, areas=40, buses="2500-3000", cores=pinned, generate=["--mix=plain"])
     pool.STEP_S = 300
     pool.list_machines("m1", "m2", head="balance = false")
     pool.start("m1", "m2")
