@@ -12,6 +12,10 @@ from harness.formats import scaled_profiles
 from harness.pool import Pool
 
 
+# No period may begin meanwhile, since the harness's meters read what no forecast says.
+Pool.PERIODS_AHEAD = 2
+
+
 def check():
     cores = [str(it) for it in sorted(os.sched_getaffinity(0))]
     pinned = {"m1": ",".join(cores[1:3] or cores), "m2": cores[0]}

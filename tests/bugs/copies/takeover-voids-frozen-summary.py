@@ -11,6 +11,10 @@ from harness.formats import scaled_profiles
 from harness.pool import Pool
 
 
+# No period may begin meanwhile, since the harness's meters read what no forecast says.
+Pool.PERIODS_AHEAD = 2
+
+
 def check():
     pool = Pool(machines=2, areas=8)
     pool.STEP_S = 90
