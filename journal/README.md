@@ -114,6 +114,7 @@ The [docs](../README.md) describe the present.
 | | [ties](ties.md) | Ties that switch while an area isn't listening |
 | | [outputs-keep-claims](outputs-keep-claims.md) | Outputs keep what the saved summary claimed |
 | | [manifest](manifest.md) | What the other copy lacks |
+| | [pool-tail](pool-tail.md) | A pool that evens itself out, and keeps summaries when areas move |
 | | [pool-says-what-it-knows](pool-says-what-it-knows.md) | What a pool's stream and commands may say |
 | | [log-queue](log-queue.md) | A log that nobody waits on |
 | Registry | [ledger](ledger.md) | The rules of the exchange |

@@ -21,8 +21,6 @@ Our wrong guess was that an area waits for its standby before it computes. It do
 - **A standby is chosen only for a step that can begin.**
 - **An area's keeper wakes for orders,** and no longer for each report of each machine.
 
-MACHINE
-
 ## Even by itself
 
 The first machine at work plans, by the same code as `pool balance`, and gives ordinary orders. Two planners cost only needless moves.
@@ -50,8 +48,6 @@ By the time one machine is idle, the others' areas all have coarse summaries. So
 A machine gives up the dearest of those that wait behind two for each core, to machines that have fewer than one and a half at work for each core. It stops 2 s before its own end.
 The areas stay where they went. The planner would bring them back if the slowness shows in no count, so it gives that machine none for half an hour.
 
-RELIEF
-
 Nothing moves within a minute of a gate that keeps to the clock, or for an area that makes no coarse summary.
 
 ## A takeover keeps the summary
@@ -76,4 +72,4 @@ That fits readings that came late from the benchmark's one Python process, and n
 
 ## What is left
 
-- Only 2 successors in the national day logged that they had inherited a summary, after 71 handovers and a power cut. In `bench/pool.py`, 38 of 38 did.
+- Only 2 successors in the national day logged that they had inherited a summary, after 71 handovers and a power cut. In `bench/pool.py`, 38 of 38 did, and a trial's dates made no difference. The handovers fell in the cycle that had no readings, and we didn't reproduce that.
