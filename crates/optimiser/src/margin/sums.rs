@@ -42,6 +42,7 @@ struct OnBranch {
 }
 
 /// Of a bus's miss on one branch.
+#[derive(Clone, Copy)]
 struct Share {
     /// The bus's own generators may be at a limit, so here the others give it all.
     first_end: Pair,
@@ -144,12 +145,22 @@ fn add_island(
         crew.map(
             branches.chunks_mut(BRANCHES_AT_ONCE).enumerate(),
             |(chunk, branches)| {
-                let places = (chunk * BRANCHES_AT_ONCE..).zip(branches);
-                for (place, own) in places.filter(|it| point.topology.is_closed[it.0]) {
-                    dispatch!(simd => {
-                        for ((_, at_bus), shares) in buses.iter().zip(&shares) {
-                            own.add_share(simd, at_bus, &shares[place]);
-                        }
+                let first = chunk * BRANCHES_AT_ONCE;
+                let places = (first..first + branches.len()).zip(branches);
+                let closed = places.filter(|it| point.topology.is_closed[it.0]);
+                let of_buses = |place: usize| Vec::from_iter(shares.iter().map(|it| it[place]));
+                let mut closed = Vec::from_iter(closed.map(|(place, own)| (own, of_buses(place))));
+                for (own, shares) in &mut closed {
+                    let wider = |[least, most]: [f64; 2], it: &Share| {
+                        [least.min(it.plain), most.max(it.plain)]
+                    };
+                    own.shares = shares.iter().fold(own.shares, wider);
+                }
+                // One block of all these buses fits the nearest cache, and a branch's sums fit the registers.
+                for block in 0..buses[0].1.len() {
+                    let at_buses = Vec::from_iter(buses.iter().map(|it| &it.1[block]));
+                    dispatch!(simd => for (own, shares) in &mut closed {
+                        own.add_shares(simd, block, &at_buses, shares);
                     });
                 }
             },
@@ -203,16 +214,39 @@ impl Share {
 
 impl OnBranch {
     #[inline(always)]
-    fn add_share<S: Simd>(&mut self, simd: S, at_bus: &[Sums], share: &Share) {
-        let [least, most] = self.shares;
-        self.shares = [least.min(share.plain), most.max(share.plain)];
-        for ((sums, signed), at_bus) in self.blocks.iter_mut().zip(at_bus) {
-            sums.add_share(simd, at_bus, share);
-            let full = at_bus.half.re.load(simd) + at_bus.tolerance.load(simd);
-            signed[0].accumulate(at_bus.middle.re.load(simd) * share.plain);
-            signed[1].accumulate(full * share.plain);
-            signed[2].accumulate(at_bus.loads.load(simd) * share.plain);
-            signed[3].accumulate(at_bus.squares.load(simd) * share.plain);
+    fn add_shares<S: Simd>(&mut self, simd: S, block: usize, buses: &[&Sums], shares: &[Share]) {
+        let (sums, signed) = &mut self.blocks[block];
+        let (mut middle, mut half) = (sums.middle.load(simd), sums.half.load(simd));
+        let mut radii = widen_all(simd, &[sums.tolerance, sums.loads, sums.squares]);
+        let mut of_p = widen_all(simd, signed);
+        for (bus, share) in buses.iter().zip(shares) {
+            let ([p, q], size) = (share.first_end, share.size);
+            let (own, wide) = (bus.middle.load(simd), bus.half.load(simd));
+            let tolerance = bus.tolerance.load(simd);
+            let (loads, squares) = (bus.loads.load(simd), bus.squares.load(simd));
+            middle.re = own.re.mul_add(p.re, own.im.mul_add(q.re, middle.re));
+            middle.im = own.re.mul_add(p.im, own.im.mul_add(q.im, middle.im));
+            half.re = (wide.re).mul_add(p.re.abs(), wide.im.mul_add(q.re.abs(), half.re));
+            half.im = (wide.re).mul_add(p.im.abs(), wide.im.mul_add(q.im.abs(), half.im));
+            radii[0] = tolerance.mul_add(size, radii[0]);
+            radii[1] = loads.mul_add(size, radii[1]);
+            radii[2] = squares.mul_add(size * size, radii[2]);
+            if share.takes_whole {
+                radii[0] += own.norm() + wide.norm();
+            }
+            for (sum, part) in of_p
+                .iter_mut()
+                .zip([own.re, wide.re + tolerance, loads, squares])
+            {
+                *sum = part.mul_add(share.plain, *sum);
+            }
+        }
+        sums.middle.store(middle);
+        sums.half.store(half);
+        (sums.tolerance, sums.loads, sums.squares) =
+            (radii[0].into(), radii[1].into(), radii[2].into());
+        for (stored, sum) in signed.iter_mut().zip(of_p) {
+            stored.store(sum);
         }
     }
 
@@ -248,29 +282,6 @@ impl Sums {
         self.tolerance.0[lane] = site.tolerance;
         self.loads.0[lane] = site.loads;
         self.squares.0[lane] = site.squares;
-    }
-
-    #[inline(always)]
-    fn add_share<S: Simd>(&mut self, simd: S, at_bus: &Self, share: &Share) {
-        let ([p, q], size) = (share.first_end, share.size);
-        let (middle, half) = (at_bus.middle.load(simd), at_bus.half.load(simd));
-        let moved = C64::new(
-            middle.re * p.re + middle.im * q.re,
-            middle.re * p.im + middle.im * q.im,
-        );
-        let widened = C64::new(
-            half.re * p.re.abs() + half.im * q.re.abs(),
-            half.re * p.im.abs() + half.im * q.im.abs(),
-        );
-        self.middle.store(self.middle.load(simd) + moved);
-        self.half.store(self.half.load(simd) + widened);
-        let mut tolerance = at_bus.tolerance.load(simd) * size;
-        if share.takes_whole {
-            tolerance += middle.norm_sqr().sqrt() + half.norm_sqr().sqrt();
-        }
-        self.tolerance.store(self.tolerance.load(simd) + tolerance);
-        (self.loads).store(self.loads.load(simd) + at_bus.loads.load(simd) * size);
-        (self.squares).store(self.squares.load(simd) + at_bus.squares.load(simd) * (size * size));
     }
 
     fn parts(&self, lane: usize) -> Parts {

@@ -225,15 +225,17 @@ impl Factor {
     pub fn solve(&self, grid: &Transmission, x: &mut [Complex]) {
         let (pattern, rows) = (&grid.pattern, grid.pattern.rows());
         for bus in 0..=self.root {
+            let own = x[bus];
             for at in pattern.column(bus) {
-                let change = apply(&self.lower[at], x[bus]);
-                x[rows[at] as usize] -= change;
+                x[rows[at] as usize] -= apply(&self.lower[at], own);
             }
         }
         for bus in (0..=self.root).rev() {
-            let known = pattern.column(bus);
-            let known = known.map(|at| apply(&self.upper[at], x[rows[at] as usize]));
-            let known = known.sum::<Complex>() + self.response[bus] * x[self.root].re;
+            let mut known = Complex::ZERO;
+            for at in pattern.column(bus) {
+                known += apply(&self.upper[at], x[rows[at] as usize]);
+            }
+            known += self.response[bus] * x[self.root].re;
             x[bus] = apply(&self.pivots[bus], x[bus]) - known;
         }
     }
@@ -249,9 +251,10 @@ impl Factor {
             x[bus] = apply_transposed(&self.pivots[bus], own);
         }
         for bus in (0..=self.root).rev() {
-            let known = pattern.column(bus);
-            let known = known.map(|at| apply_transposed(&self.lower[at], x[rows[at] as usize]));
-            let known = known.sum::<Complex>();
+            let mut known = Complex::ZERO;
+            for at in pattern.column(bus) {
+                known += apply_transposed(&self.lower[at], x[rows[at] as usize]);
+            }
             x[bus] -= known;
         }
     }

@@ -51,7 +51,8 @@ impl Point<'_> {
         // Once those with a stated response are spent, the rest share by their ranges.
         for kind in 0..2 {
             let lasts = |it: &(&Unit, f64, f64, _)| (it.1 - it.2) / it.0.weights[kind].max(1e-12);
-            units.sort_by(|a, b| lasts(a).total_cmp(&lasts(b)));
+            // None is negative, so their bits are in order.
+            units.sort_by_cached_key(|it| lasts(it).abs().to_bits());
             let mut weights: f64 = units.iter().map(|it| it.0.weights[kind]).sum();
             for (unit, headroom, given, _) in units.iter_mut().filter(|it| it.0.weights[kind] > 0.0)
             {

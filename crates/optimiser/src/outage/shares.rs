@@ -21,8 +21,8 @@ impl Point<'_> {
         let falls = self.falls();
         move |bus| {
             let falls = [Complex::ONE, Complex::I].map(|it| falls(&mut [(bus, it)].into_iter()));
-            let ends =
-                |place| [0, 1].map(|end| falls.each_ref().map(|x| self.rise_at(place, end, x)));
+            let at = |place, end| [&falls[0], &falls[1]].map(|x| self.rise_at(place, end, x));
+            let ends = |place| [at(place, 0), at(place, 1)];
             (0..self.grid.branches.len()).map(ends).collect()
         }
     }
@@ -47,6 +47,7 @@ impl Point<'_> {
         }
     }
 
+    #[inline(always)]
     fn rise_at(&self, place: usize, end: usize, falls: &[Complex]) -> Complex {
         let [near, far] = self.powers.ends[place][end].slopes();
         let buses = self.grid.branches[place].buses;
