@@ -37,7 +37,7 @@ struct Args {
 
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
-    flexgate_scheduler::grow_heaps_in_large_steps();
+    flexgate_scheduler::use_own_heap();
     replayed::log();
     let inputs = Inputs::read(&args.fleet)?;
     let fleet = replayed::read(&args.fleet, |id| args.summaries.join(id))?;

@@ -37,7 +37,7 @@ struct Args {
 
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
-    flexgate_scheduler::grow_heaps_in_large_steps();
+    flexgate_scheduler::use_own_heap();
     let mut random = ChaCha8Rng::seed_from_u64(args.seed);
     let start: Timestamp = "2027-06-01T10:00:00Z".parse()?;
     let times: Vec<_> = (0..args.periods)

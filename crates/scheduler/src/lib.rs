@@ -50,7 +50,7 @@ pub use config::Config;
 pub use earlier::Earlier;
 pub use inputs::{FILES, Inputs};
 pub use listings::outputs_mw;
-pub use memory::grow_heaps_in_large_steps;
+pub use memory::use_own_heap;
 pub use outputs::{names as output_names, write as write_outputs};
 
 use alarms::Alarms;
@@ -66,7 +66,7 @@ use time::Time;
 
 /// Runs until the process is stopped. It fails while starting, or if one of its tasks dies.
 pub fn run(config: Config) -> anyhow::Result<()> {
-    grow_heaps_in_large_steps();
+    use_own_heap();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(4).enable_all().build()?;
     let stopped = runtime.block_on(serve(config));

@@ -1,20 +1,75 @@
-//! Keeps the allocator out of the optimiser's way.
+//! Gives a scheduler an allocator of its own. The program's other roles keep the system's, which takes less memory for small heaps.
+//!
+//! A solve allocates and frees millions of tables that are aligned to cache lines. glibc cuts each out of a larger block,
+//! and searches ever longer lists of the crumbs. mimalloc doesn't, and puts its heap on huge pages.
 
 #![allow(unsafe_code)]
 
-/// By default glibc grows each thread's heap a page or two at a time. One solve then makes tens of
-/// thousands of `mprotect` calls, and each stops every other thread's page faults. Padding as large
-/// as a whole heap maps it at once. Call before any thread starts.
-///
-/// Such heaps never shrink, and each solve has new threads. With glibc's eight arenas a core, one
-/// after another would grow to a whole solve's share, so there is only one a core.
-pub fn grow_heaps_in_large_steps() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: it takes no pointers, and only changes where later allocations come from.
-    unsafe {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        libc::mallopt(libc::M_ARENA_MAX, cores.try_into().unwrap_or(1));
-        libc::mallopt(libc::M_TOP_PAD, 64 << 20);
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use mimalloc::MiMalloc;
+use mimalloc::sys::{mi_any_heap_contains, mi_option_purge_delay};
+
+#[global_allocator]
+static HEAP: Heap = Heap;
+/// It is never cleared, and whoever holds a block that was allocated after it was set has seen it set.
+static IS_OWN: AtomicBool = AtomicBool::new(false);
+
+/// Free pages are kept for a few times this long. With the default of a second, clearing them again took a twelfth of a solve.
+const KEPT_MS: std::ffi::c_long = 60_000;
+
+/// For all that this process allocates from now on.
+pub fn use_own_heap() {
+    mimalloc::option_set(mi_option_purge_delay, KEPT_MS);
+    IS_OWN.store(true, Relaxed);
+}
+
+struct Heap;
+
+fn is_own(block: *const u8) -> bool {
+    // SAFETY: it takes any address, and reads only mimalloc's own map.
+    IS_OWN.load(Relaxed) && unsafe { mi_any_heap_contains(block.cast()) }
+}
+
+// SAFETY: each call goes to a sound allocator, and each block goes back to the one that gave it.
+unsafe impl GlobalAlloc for Heap {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        match IS_OWN.load(Relaxed) {
+            true => unsafe { MiMalloc.alloc(layout) },
+            false => unsafe { System.alloc(layout) },
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        match IS_OWN.load(Relaxed) {
+            true => unsafe { MiMalloc.alloc_zeroed(layout) },
+            false => unsafe { System.alloc_zeroed(layout) },
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        match is_own(block) {
+            true => unsafe { MiMalloc.realloc(block, layout, size) },
+            false => unsafe { System.realloc(block, layout, size) },
+        }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        match is_own(block) {
+            true => unsafe { MiMalloc.dealloc(block, layout) },
+            false => unsafe { System.dealloc(block, layout) },
+        }
+    }
+}
+
+#[test]
+fn blocks_from_before_the_change_stay_the_systems_and_later_ones_of_any_size_are_its_own() {
+    let mut earlier = vec![1_u8; 100];
+    use_own_heap();
+    earlier.resize(1 << 20, 2);
+    assert!(!is_own(earlier.as_ptr()) && earlier[99..101] == [1, 2]);
+    for size in [1, 1 << 16, 1 << 24, 1 << 31] {
+        assert!(is_own(Vec::with_capacity(size).as_ptr()));
     }
 }

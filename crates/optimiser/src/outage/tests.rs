@@ -82,8 +82,8 @@ fn releasing_many_buses_takes_no_solves_of_a_trials_own_and_gives_newtons_answer
             for (lane, trial) in trials.iter().enumerate() {
                 let (changes, _) = newton::solve(point, trial, |_| Complex::ZERO, 0.0).unwrap();
                 assert!(sweep.is_solved[lane]);
-                for bus in 0..SIDE * SIDE {
-                    assert!((changes[bus] - sweep.change(lane, bus)).norm() < 1e-4);
+                for (bus, change) in changes.iter().enumerate().take(SIDE * SIDE) {
+                    assert!((change - sweep.change(lane, bus)).norm() < 1e-4);
                 }
             }
         }
