@@ -301,6 +301,10 @@ fn a_header_alone_empties_a_list() {
         "id,reason",
         "id,Serial Number,in_service\r\n",
         ",id,note_x\n",
+        "id,note_1,note-größe,Note.2,owner\n",
+        "Note (on site),id\n",
+        "id,Owner/Operator,Serial No.,Latitude (°),reason\n",
+        "id,Address 1,Address 2\n",
     ] {
         let table = Table::parse_list("outages.csv", text.as_bytes(), &["id"], &[]);
         assert_eq!(table.unwrap().rows().len(), 0);
@@ -320,6 +324,26 @@ fn a_header_alone_empties_a_list() {
     }
     assert!(Table::parse_list("outages.csv", b"id,near,far\n", &["id"], &[]).is_err());
     assert!(Table::parse_list("outages.csv", b"id,note\\na,fault\n", &["id"], &[]).is_err());
+}
+
+#[test]
+fn a_list_is_refused_whatever_stands_in_place_of_its_line_ends() {
+    let ends = [
+        "`n", "\\r\\n", "|", ";", " ", "\t", "%0A", "/n", "^M", "<br>", "&#10;", "\u{85}",
+        "\u{2028}",
+    ];
+    for end in ends {
+        for (last, id) in [
+            ("note", "near"),
+            ("note_x", "7"),
+            ("reason", "7"),
+            ("Reason", "Line 7"),
+        ] {
+            let text = format!("id,{last}{end}{id},fault\n");
+            let table = Table::parse_list("outages.csv", text.as_bytes(), &["id"], &[]);
+            assert!(table.is_err(), "{text}");
+        }
+    }
 }
 
 proptest! {

@@ -126,7 +126,7 @@ impl<'a> List<'a> {
     pub fn doubt(&self, at: usize) -> Option<Doubt> {
         let (text, name) = (&self.table.names[at], Name(words(&self.table.names[at])));
         if self.table.lines.is_empty() {
-            return (!self.is_plain(text, &name)).then_some(Doubt::Joined);
+            return (!self.is_plain(at, &name)).then_some(Doubt::Joined);
         }
         if name.0.first().is_some_and(|it| it == "note") || name.is_label() {
             return None;
@@ -143,12 +143,9 @@ impl<'a> List<'a> {
 
     /// With no rows, the header may be a whole file that has lost its line ends. Its first row's first cell
     /// then ends a name, and the other cells are names too. So a name passes if some cells would let it.
-    fn is_plain(&self, text: &str, name: &Name) -> bool {
-        // A shell's `echo` may write a line end out, as `\n`.
-        if text.contains('\\') {
-            return false;
-        }
-        let is_note = name.0.first().is_some_and(|it| it == "note") && !text.contains(' ');
+    fn is_plain(&self, at: usize, name: &Name) -> bool {
+        let text = &*self.table.names[at];
+        let is_note = name.0.first().is_some_and(|it| it == "note");
         let is_known = name.is_label()
             || name.flag().is_some()
             || name.is(FACTORS, &[FILLERS])
@@ -163,7 +160,25 @@ impl<'a> List<'a> {
             || name.is(BUILDING, &[MOMENTS]);
         let is_index = ["", "#", "Unnamed: 0"].contains(&text);
         let is_spelt_plainly = name.0.join("_") == key(text);
-        is_known && is_spelt_plainly || self.table.has_line_end && (is_known || is_note || is_index)
+        // Anything may stand in a line end's place, so only the marks that names have are listed.
+        let has_only = |marks: &str| {
+            text.chars()
+                .all(|it| it.is_alphanumeric() || marks.contains(it))
+        };
+        let (before, after) = (&self.table.names[..at], &self.table.names[at + 1..]);
+        // A cell that is a number adds no word. But `address_1` beside `address_2` is a name.
+        let may_end_in_cell = text.ends_with(|it: char| it.is_numeric())
+            && !after.is_empty()
+            && !before.iter().chain(after).any(|it| words(it) == name.0);
+        // The header goes on at least as far as the last column that is read.
+        let is_within = self.table.keys[at..]
+            .iter()
+            .any(|it| self.read.contains(&&**it));
+        let is_whole = is_index
+            || is_within && (is_known || is_note)
+            || is_note && has_only("_-.")
+            || is_known && has_only("_-. ()[]/#%°") && !may_end_in_cell;
+        is_known && is_spelt_plainly || self.table.has_line_end && is_whole
     }
 
     /// These names are labels in one export, and qualify their rows in another.
