@@ -56,27 +56,60 @@ impl Earlier {
         };
         let before = self.scaled.get_or_try_init(read).await?;
         let factors = inputs.scaled_mw().into_iter().filter_map(|(name, now)| {
-            let factor = shrinkage(before.get(&name)?, &now);
-            // Otherwise the figures have really changed, and the profile means what it did.
-            // A new unit shows in every row, and new weather seldom does in the nearest.
             let [all, nearest] =
                 [usize::MAX, NEAREST_PERIODS].map(|it| growth(&self.forecast, own, &name, it));
-            let follows = |growth: f64| (growth / factor).ln().abs() < growth.ln().abs();
-            (follows(all?) && nearest.is_some_and(|it| it.is_nan() || follows(it)))
-                .then_some((name, factor))
+            let factor = new_unit(before.get(&name)?, &now, [all?, nearest?])?;
+            Some((name, factor))
         });
         Ok(factors.collect())
     }
 }
 
-/// How many times larger the figures were. An element that has come or gone says nothing of the unit.
-fn shrinkage(before: &Scaled, now: &Scaled) -> f64 {
-    let both = now.iter().filter_map(|(place, now)| {
-        let before = before.get(place).filter(|it| it.len() == now.len())?;
-        Some([before, now].map(|it| it.iter().sum::<f64>()))
+/// How many times larger the figures were, if the profile has grown to match, in `all` its rows and in the `nearest`.
+/// Otherwise the figures have really changed, and the profile means what it did.
+///
+/// The cases can't say which elements have come, gone, been split or been renumbered. So they only offer
+/// factors, and the forecasts choose. A restated row is thus always nearer to the new forecast than it was.
+fn new_unit(before: &Scaled, now: &Scaled, [all, nearest]: [f64; 2]) -> Option<f64> {
+    // A new unit shows in every row, and new weather seldom does in the nearest.
+    let nearest = if nearest.is_nan() { all } else { nearest };
+    let miss = |growth: f64, factor: f64| (growth / factor).ln().abs();
+    let is_followed = |it: &f64| {
+        [all, nearest]
+            .iter()
+            .all(|&by| miss(by, *it) < miss(by, 1.0))
+    };
+    let followed = shrinkages(before, now).into_iter().filter(is_followed);
+    followed.min_by(|a, b| miss(nearest, *a).total_cmp(&miss(nearest, *b)))
+}
+
+/// How many times larger the figures may have been.
+fn shrinkages(before: &Scaled, now: &Scaled) -> Vec<f64> {
+    let [old, new] = [before, now].map(|it| {
+        let mut figures = Vec::from_iter(it.values().flatten().copied());
+        figures.sort_by(f64::total_cmp);
+        figures
     });
-    let [before, now] = both.fold([0.0; 2], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
-    before / now
+    if old == new {
+        return Vec::new();
+    }
+    let sum = |figures: &Vec<f64>| figures.iter().sum::<f64>();
+    let in_place = now.iter().filter_map(|(place, now)| {
+        let before = before.get(place).filter(|it| it.len() == now.len())?;
+        Some([before, now].map(sum))
+    });
+    let mut pairs = Vec::from_iter(in_place.reduce(|a, b| [a[0] + b[0], a[1] + b[1]]));
+    let is_among = |some: &[f64], all: &[f64]| {
+        let mut rest = all.iter();
+        some.iter().all(|it| rest.any(|other| other == it))
+    };
+    // Elements that have only come, or only gone, say nothing of the unit.
+    if !is_among(&old, &new) && !is_among(&new, &old) {
+        pairs.push([&old, &new].map(sum));
+        pairs.push([&old, &new].map(|it| it[0]));
+        pairs.push([&old, &new].map(|it| it[it.len() - 1]));
+    }
+    pairs.iter().map(|[old, new]| old / new).collect()
 }
 
 /// How many times larger a profile has become, in the first periods that both have. With none, the nearest two count.
@@ -111,5 +144,49 @@ impl Inputs {
             scaled.entry(place).or_default().push(mw.abs());
         }
         all
+    }
+}
+
+#[test]
+fn a_unit_is_new_however_the_elements_are_listed_but_only_if_figures_and_forecast_both_say_so() {
+    let unit = |before: &[(u64, f64)], now: &[(u64, f64)], growth| {
+        let [before, now] = [before, now].map(|elements| {
+            let mut scaled = Scaled::new();
+            for &(bus, mw) in elements {
+                scaled.entry((bus, true)).or_default().push(mw);
+            }
+            scaled
+        });
+        new_unit(&before, &now, growth)
+    };
+    // Restated alone, beside a new element, split, and renumbered.
+    let restated: [&[_]; 8] = [
+        &[(2, 8.0)],
+        &[(2, 8.0), (2, 0.4)],
+        &[(2, 8.0), (2, 20.0)],
+        &[(2, 8.0), (3, 2.0)],
+        &[(2, 4.0), (2, 4.0)],
+        &[(2, 5.0), (3, 3.0)],
+        &[(7, 8.0)],
+        &[(7, 8.0), (2, 0.4)],
+    ];
+    for now in restated {
+        let one = [(2, 2.0)];
+        assert_eq!(unit(&one, now, [0.3, 0.26]), Some(0.25), "{now:?}");
+        assert_eq!(unit(now, &one, [3.0, 3.9]), Some(4.0), "{now:?}");
+        assert_eq!(unit(&one, now, [0.25, 0.95]), None, "{now:?}");
+    }
+    // No figure has changed, so it is the weather.
+    let two = [(2, 2.0), (3, 4.0)];
+    let kept: [&[_]; 4] = [
+        &[(2, 2.0)],
+        &[(7, 4.0)],
+        &[(2, 4.0), (3, 2.0)],
+        &[(2, 2.0), (3, 4.0), (3, 6.0)],
+    ];
+    for now in kept {
+        for growth in [0.25, 0.5, 1.5, 2.0, 3.0] {
+            assert_eq!(unit(&two, now, [growth; 2]), None, "{now:?}");
+        }
     }
 }
