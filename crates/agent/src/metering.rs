@@ -84,7 +84,7 @@ impl<S: Site> Agent<'_, S> {
         self.declare_newest().await
     }
 
-    /// Returns once the registry has the newest usable meter reading.
+    /// Returns once the registry has the newest usable meter reading, and the newest loads of the sections.
     async fn declare_newest(&self) -> Result<(), Error> {
         let mut declared = self.declared.lock().await;
         let (view, log) = (self.view(), self.site.meter_log());

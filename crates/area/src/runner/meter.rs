@@ -3,18 +3,28 @@
 //! A reading is declared whole, with each tie section's load beside it. Only the registry knows
 //! every switch, so it alone says which sections the reading holds.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use agent::{Setting, Site, watch_disk};
-use grid::Conditions;
+use grid::{Area, Conditions};
 use ledger::Fallback;
 use station::Urgency;
-use station::inputs::{Inputs, METER, Reading};
+use station::inputs::{Inputs, METER};
 use station::state::{Event, TICK};
 use tokio::time::sleep;
 
 use super::StationRunner;
+
+type Loads = BTreeMap<String, [f64; 2]>;
+
+/// The ties' loads, with all that they rest on.
+pub(super) struct Sections {
+    area: Weak<Area>,
+    conditions: Conditions,
+    loads: Loads,
+}
 
 impl StationRunner {
     /// A document's answer waits for its own rows to be saved. This is for the rest.
@@ -59,7 +69,7 @@ impl StationRunner {
         _ = tokio::time::timeout(TICK, self.on_disk(|it| it.meter_log.save())).await;
     }
 
-    /// Gives the same answer until the reading changes. It blocks.
+    /// The newest reading, with the sections as the newest input has them. It blocks.
     pub(super) fn metered(&self, setting: &Setting) -> Option<Fallback> {
         if self.horizon.borrow().cycle.is_none() {
             self.post.send(Event::Opened(setting.clone().into()));
@@ -77,45 +87,43 @@ impl StationRunner {
             cause.or(arrivals.in_future(rows, start)),
         ));
         let (metered_at, base) = reading.ok()?;
-        Some(match inputs {
-            Some(inputs) => self.with_sections(inputs, setting, (metered_at, base)),
-            None => Fallback {
-                base,
-                sections: Default::default(),
-                metered_at,
-            },
+        let inputs = inputs.filter(|_| !self.config.ties.is_empty());
+        Some(Fallback {
+            base,
+            sections: inputs.map_or_else(Loads::new, |it| self.sections(it, setting)),
+            metered_at,
         })
     }
 
-    fn with_sections(&self, inputs: &Inputs, setting: &Setting, reading: Reading) -> Fallback {
-        let last = self.metered.borrow().clone();
-        if let Some(same) = last
-            .as_ref()
-            .filter(|it| (it.metered_at, it.base) == reading)
+    /// A statement adds these to the summary's plan, so they rest on the same files and conditions as that.
+    fn sections(&self, inputs: &Inputs, setting: &Setting) -> Loads {
+        let conditions = self.step(|it| it.conditions_of_plan(inputs, setting));
+        let (area, last) = (Arc::downgrade(&inputs.area), self.sections.borrow().clone());
+        if let Some(same) =
+            (last.as_ref()).filter(|it| it.area.ptr_eq(&area) && it.conditions == conditions)
         {
-            return same.clone();
+            return same.loads.clone();
         }
-        // Each tie takes a power flow on another network, and readings come as others verify.
-        let _turn = (!self.config.ties.is_empty()).then(|| self.await_turn(Urgency::Errand));
-        let mut conditions = Conditions {
-            branches: inputs.branches.clone(),
-            out_of_service: inputs.outages.clone(),
-            ..Conditions::new(setting.start, 1)
+        // Each tie takes a power flow on another network, and input comes as others verify.
+        let _turn = self.await_turn(Urgency::Errand);
+        let over = |periods| {
+            let conditions = Conditions {
+                periods,
+                ..conditions.clone()
+            };
+            agent::sections(&inputs.area, &conditions, &self.config.ties)
         };
-        let is_fed = |tie| setting.feeders.get(tie) == Some(&self.area);
-        let ties = &self.config.ties;
-        (conditions.branches).extend(inputs.ties.iter().map(|(tie, row)| (*row, is_fed(tie))));
         // The reading is the exchange all the same. Without a figure, the neighbour's stands in.
-        let sections = agent::sections(&inputs.area, &conditions, ties).unwrap_or_else(|error| {
+        let loads = (over(conditions.periods).or_else(|_| over(1))).unwrap_or_else(|error| {
             tracing::warn!("the tie sections' loads can't be worked out: {error:#}");
-            last.map(|it| it.sections).unwrap_or_default()
+            last.map(|it| it.loads.clone()).unwrap_or_default()
         });
-        let fallback = Fallback {
-            base: reading.1,
-            sections,
-            metered_at: reading.0,
+        let sections = Sections {
+            area,
+            conditions,
+            loads: loads.clone(),
         };
-        self.metered.send_replace(Some(fallback.clone()));
-        fallback
+        self.sections.send_replace(Some(sections.into()));
+        loads
     }
 }

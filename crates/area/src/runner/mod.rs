@@ -161,8 +161,8 @@ pub struct StationRunner {
     /// How long the last verification took.
     verified_in: Mutex<Duration>,
     meter_log: Arc<MeterLog>,
-    /// The last reading that was declared.
-    metered: watch::Sender<Option<ledger::Fallback>>,
+    /// Those that were worked out last.
+    sections: watch::Sender<Option<Arc<meter::Sections>>>,
 }
 
 /// A panic ends the process, so nothing need be kept from what it left behind.

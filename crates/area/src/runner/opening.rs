@@ -168,7 +168,7 @@ impl StationRunner {
             solver: solver.into(),
             verified_in: Mutex::default(),
             studied: watch::Sender::default(),
-            metered: watch::Sender::default(),
+            sections: watch::Sender::default(),
         });
         if station.pool_place().is_some_and(|it| it.is_alone) {
             station.post.send(Event::Alone);

@@ -34,9 +34,19 @@ fn acts_at_rest(battery: &Device) -> bool {
         || !(battery.q_min..=battery.q_max).contains(&0.0)
 }
 
+/// The batteries whose charge is `unknown` are left out, unless they act on the network even while they rest.
+pub(crate) fn rest_batteries(area: &Area, unknown: &BTreeSet<String>, conditions: &mut Conditions) {
+    for battery in area.devices.iter().filter(|it| unknown.contains(&it.id)) {
+        let id = battery.id.clone();
+        match acts_at_rest(battery) {
+            true => _ = conditions.stores.insert(id, Conditions::UNKNOWN),
+            false => _ = conditions.out_of_service.insert(id),
+        }
+    }
+}
+
 impl Case {
-    /// The batteries whose charge is `unknown` are left out, unless they act on the network even while they
-    /// rest. It gives `like` again if nothing has changed.
+    /// The batteries whose charge is `unknown` rest. It gives `like` again if nothing has changed.
     pub fn new(
         revision: &Current,
         Model { area, restated }: Model,
@@ -48,13 +58,7 @@ impl Case {
             periods: 1,
             ..conditions.clone()
         });
-        for battery in area.devices.iter().filter(|it| unknown.contains(&it.id)) {
-            let id = battery.id.clone();
-            match acts_at_rest(battery) {
-                true => _ = conditions.stores.insert(id, Conditions::UNKNOWN),
-                false => _ = conditions.out_of_service.insert(id),
-            }
-        }
+        rest_batteries(&area, &unknown, &mut conditions);
         // A late forecast changes a dropped row, and none of the files in force.
         let has_rows =
             |it: &&Self| Arc::ptr_eq(&it.area, &area) || it.area.forecast == area.forecast;

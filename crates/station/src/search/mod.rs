@@ -19,6 +19,7 @@ use dispatcher::{Carried, Pause};
 use grid::{Complex, Day, Store};
 
 pub use case::Case;
+pub(crate) use case::rest_batteries;
 use cheap::Cheap;
 pub use first::First;
 use first::{Grade, Unheld};

@@ -6,7 +6,7 @@ use grid::{Conditions, PERIOD};
 use super::State;
 use crate::inputs::{AGEING, CHARGE, FORECAST, Inputs, METER};
 use crate::record::Model;
-use crate::search::{Case, Rest};
+use crate::search::{Case, Rest, rest_batteries};
 use crate::telecontrol::PointKind;
 
 /// How many stores a warning names.
@@ -131,7 +131,17 @@ impl State {
         Ok((case, (!remarks.is_empty()).then(|| remarks.join("; "))))
     }
 
-    /// The switching and the outages.
+    /// The conditions that a summary would have now, even if there can be none. Unlike a case that is kept,
+    /// they have the newest charges of the stores that a neighbour feeds.
+    pub fn conditions_of_plan(&self, inputs: &Inputs, setting: &Setting) -> Conditions {
+        let mut conditions = switched(inputs, setting);
+        let amiss = self.charge(inputs, setting, &mut conditions, None);
+        let unknown = amiss.unknown.into_keys().cloned().collect();
+        rest_batteries(&inputs.area, &unknown, &mut conditions);
+        conditions
+    }
+
+    /// The switching and the outages, if they are known.
     pub(super) fn network(&self, inputs: &Inputs, setting: &Setting) -> Result<Conditions, String> {
         if let Some(id) = setting
             .feeders
@@ -140,18 +150,12 @@ impl State {
         {
             return Err(format!("the config file gives no branch for tie {id}"));
         }
-        let mut branches = inputs.branches.clone();
         for (tie, &row) in &inputs.ties {
-            match setting.feeders.get(tie) {
-                Some(feeder) => _ = branches.insert(row, *feeder == inputs.area.settings.id),
-                None => self.check_unenrolled(inputs, tie, row)?,
+            if !setting.feeders.contains_key(tie) {
+                self.check_unenrolled(inputs, tie, row)?;
             }
         }
-        Ok(Conditions {
-            branches,
-            out_of_service: inputs.outages.clone(),
-            ..Conditions::new(setting.start, setting.periods)
-        })
+        Ok(switched(inputs, setting))
     }
 
     /// The branch of a tie that isn't enrolled is as the network has it, unless anything says otherwise.
@@ -184,5 +188,16 @@ impl State {
         Some(format!(
             "tie {tie} is not enrolled, so its branch must stand as the network file has it"
         ))
+    }
+}
+
+fn switched(inputs: &Inputs, setting: &Setting) -> Conditions {
+    let own = &inputs.area.settings.id;
+    let ties = (inputs.ties.iter())
+        .filter_map(|(tie, &row)| Some((row, setting.feeders.get(tie)? == own)));
+    Conditions {
+        branches: inputs.branches.clone().into_iter().chain(ties).collect(),
+        out_of_service: inputs.outages.clone(),
+        ..Conditions::new(setting.start, setting.periods)
     }
 }

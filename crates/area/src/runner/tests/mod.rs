@@ -30,6 +30,7 @@ mod renumberings;
 mod restarts;
 mod returns;
 mod searches;
+mod sections;
 mod unknown;
 mod upgrades;
 mod wire;
