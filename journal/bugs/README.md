@@ -18,6 +18,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [later-surplus-unsecures-first-period](later-surplus-unsecures-first-period.md) | 2 | open |
 | [narrow-room-refused](narrow-room-refused.md) | 2 | open |
 | [narrow-supplies-slow-solve](narrow-supplies-slow-solve.md) | 2 | open |
+| [new-area-holds-and-is-doubted](new-area-holds-and-is-doubted.md) | 2 | open |
 | [outage-waits-for-withdrawn-case](outage-waits-for-withdrawn-case.md) | 2 | open |
 | [override-misses-absent-copy](override-misses-absent-copy.md) | 2 | open |
 | [q-of-u-knee-refuses-area](q-of-u-knee-refuses-area.md) | 2 | open |
@@ -73,6 +74,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [abandoned-put-undoes-later-delivery](abandoned-put-undoes-later-delivery.md) | 1 | fixed |
 | [abandoned-put-undoes-meter-correction](abandoned-put-undoes-meter-correction.md) | 1 | fixed |
 | [accept-as-root-locks-out](accept-as-root-locks-out.md) | 1 | fixed |
+| [added-unit-hides-new-unit](added-unit-hides-new-unit.md) | 1 | fixed |
 | [amended-schedule-claims-security](amended-schedule-claims-security.md) | 1 | fixed |
 | [amendment-cancels-the-only-good-solve](amendment-cancels-the-only-good-solve.md) | 1 | fixed |
 | [announced-switch-counts-at-once](announced-switch-counts-at-once.md) | 1 | fixed |
@@ -351,6 +353,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [old-outputs-after-power-cut](old-outputs-after-power-cut.md) | 1 | fixed |
 | [old-release-label-passes-audit](old-release-label-passes-audit.md) | 1 | fixed |
 | [old-row-overrules-new-tie](old-row-overrules-new-tie.md) | 1 | fixed |
+| [old-rows-excuse-wrong-forecast](old-rows-excuse-wrong-forecast.md) | 1 | fixed |
 | [old-standby-forgets-outage](old-standby-forgets-outage.md) | 1 | fixed |
 | [old-star-taps-overrated](old-star-taps-overrated.md) | 1 | fixed |
 | [old-state-revives-old-forecast](old-state-revives-old-forecast.md) | 1 | fixed |
@@ -366,6 +369,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [operator-reads-grid-figures](operator-reads-grid-figures.md) | 1 | fixed |
 | [other-end-overrules-open-row](other-end-overrules-open-row.md) | 1 | fixed |
 | [other-gateway-ends-wiped-hold](other-gateway-ends-wiped-hold.md) | 1 | fixed |
+| [other-line-end-empties-list](other-line-end-empties-list.md) | 1 | fixed |
 | [out-of-service-column-ignored](out-of-service-column-ignored.md) | 1 | fixed |
 | [outage-before-gate-drops-security](outage-before-gate-drops-security.md) | 1 | fixed |
 | [outage-counts-as-held-energy](outage-counts-as-held-energy.md) | 1 | fixed |
@@ -561,6 +565,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [stale-clock-hides-lost-outputs](stale-clock-hides-lost-outputs.md) | 1 | fixed |
 | [stale-guard-keeps-schedule-dear](stale-guard-keeps-schedule-dear.md) | 1 | fixed |
 | [stale-outputs-pass-for-valid](stale-outputs-pass-for-valid.md) | 1 | fixed |
+| [stale-section-is-paid](stale-section-is-paid.md) | 1 | fixed |
 | [stale-upload-list-erases](stale-upload-list-erases.md) | 1 | fixed |
 | [stale-whole](stale-whole.md) | 1 | fixed |
 | [stalled-log-freezes-gateway](stalled-log-freezes-gateway.md) | 1 | fixed |
@@ -1108,6 +1113,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [scheduler-restart-drops-outage](scheduler-restart-drops-outage.md) | 2 | fixed |
 | [second-island-unstudied](second-island-unstudied.md) | 2 | fixed |
 | [second-source-stops-meter](second-source-stops-meter.md) | 2 | fixed |
+| [section-counts-full-battery](section-counts-full-battery.md) | 2 | fixed |
 | [secure-fleet-refuses-itself](secure-fleet-refuses-itself.md) | 2 | fixed |
 | [secure-national-day-too-slow](secure-national-day-too-slow.md) | 2 | fixed |
 | [set-feeder-moves-twice](set-feeder-moves-twice.md) | 2 | fixed |

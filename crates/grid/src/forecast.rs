@@ -158,11 +158,14 @@ impl Forecast {
     }
 
     /// This forecast, with the values of a `newer` one in each column and row that both have.
-    pub fn updated_by(&self, newer: &Self) -> Self {
+    /// `renamed` gives, by [`Self::key`], the newer names of columns that it may lack.
+    pub(crate) fn updated_by(&self, newer: &Self, renamed: &HashMap<String, &str>) -> Self {
         let ahead = (newer.start.duration_since(self.start)).div_duration_f64(PERIOD);
         let mut updated = self.clone();
         for column in &mut updated.columns {
-            if let Ok(Some(new)) = newer.column(&column.name) {
+            let find = |name: &str| newer.column(name).ok().flatten();
+            let successor = || find(renamed.get(&key(&column.name))?);
+            if let Some(new) = find(&column.name).or_else(successor) {
                 let own = column.values.iter_mut().skip(ahead.max(0.0) as usize);
                 let pairs = own.zip(new.values.iter().skip((-ahead).max(0.0) as usize));
                 (pairs.filter(|it| !it.1.is_nan())).for_each(|(own, new)| *own = *new);

@@ -24,8 +24,8 @@ use serde::{Deserialize, Serialize};
 use crate::circuit::Circuit;
 use crate::error::{Problems, quoted};
 use crate::{
-    Device, Error, Forecast, Kind, Meaning, PERIOD_HOURS, Problem, Result, limits, matpower,
-    pandapower, read_file,
+    Device, Error, Forecast, Kind, Meaning, PERIOD_HOURS, Problem, Profile, Result, limits,
+    matpower, pandapower, read_file,
 };
 pub use devices::COLUMNS as DEVICE_COLUMNS;
 pub(crate) use devices::{CONTROL_COLUMNS, RARE_COLUMNS as RARE_DEVICE_COLUMNS, SHARE_COLUMNS};
@@ -228,6 +228,21 @@ impl Area {
             forecast,
             ..self.clone()
         })
+    }
+
+    /// Takes the values of a `newer` area's forecast. A column that this lacks follows its devices to their new one.
+    pub fn take_forecast_of(&mut self, newer: &Self) {
+        fn column(device: &Device) -> Option<&str> {
+            match &device.profile {
+                Profile::Constant => None,
+                Profile::Load => Some("load"),
+                Profile::Named(name) => Some(name),
+            }
+        }
+        let by_id = BTreeMap::from_iter(newer.devices.iter().map(|it| (&it.id, it)));
+        let names = (self.devices.iter())
+            .filter_map(|it| Some((Forecast::key(column(it)?), column(by_id.get(&it.id)?)?)));
+        self.forecast = self.forecast.updated_by(&newer.forecast, &names.collect());
     }
 
     /// The same area with other figures for its [`Self::devices`].

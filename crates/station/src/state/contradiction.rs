@@ -155,6 +155,19 @@ impl Expected {
         self
     }
 
+    /// What may show in a spell with no rows. The plant holds the exchange of the last ones as far as its devices reach.
+    fn holding(mut self, held: Self) -> Self {
+        // That exchange had its own period's errors.
+        let allowed = |it: Self| FAR * it.drift + SLACK_SHARE * it.gross;
+        let error = (allowed(held) - allowed(self)).max(0.0);
+        let pairs = held.ranges.into_iter().zip(self.with_any_outputs().ranges);
+        for (range, ([least, most], reach)) in self.ranges.iter_mut().zip(pairs) {
+            range[0] = range[0].min((least - error).max(reach[0]));
+            range[1] = range[1].max((most + error).min(reach[1]));
+        }
+        self
+    }
+
     /// If a reading is off by more than this `share` of what it may be.
     fn alarm(&self, (time, [p, q]): Reading, share: f64) -> Option<String> {
         let [[p_min, p_max], [q_min, q_max]] = self.ranges;
@@ -239,8 +252,7 @@ impl Spell {
             if is_own {
                 self.own = Some(area.clone());
             } else if let Some(own) = &mut self.own {
-                let forecast = own.forecast.updated_by(&area.forecast);
-                Arc::make_mut(own).forecast = forecast;
+                Arc::make_mut(own).take_forecast_of(&area);
             }
             let own = (self.own.iter()).map(|it| (it, switching(&self.conditions)));
             let is_other = !is_own || *now != switching(&self.conditions);
@@ -412,21 +424,23 @@ impl State {
             true => standing_at(edge - PERIOD + NEAR)?,
             false => standing_at(time - NEAR).unwrap_or(0),
         };
-        // With no rows, the plant holds the exchange that the last ones made.
-        let held = spells
-            .iter()
-            .take(first + 1)
-            .rposition(|it| it.output.is_some());
-        let is_known = held.is_some() || !spells[first].follows_rows;
-        let first = held.unwrap_or(first);
         let now = switching(&spells.back()?.conditions);
-        let near = spells
-            .iter_mut()
-            .skip(first)
-            .take_while(|it| it.from <= time + NEAR);
-        let expected = near.map(|spell| {
+        let expect = |spell: &mut Spell| {
             let start = spell.conditions.start;
             spell.expected((&inputs.area, &now), || self.model_from(inputs, start))
+        };
+        // Of the spells before the reading's own, only the last with rows can still show.
+        let last_rows = spells.range_mut(..=first).rfind(|it| it.output.is_some());
+        let mut held = last_rows.and_then(expect);
+        let is_known = held.is_some() || !spells[first].follows_rows;
+        let near = (spells.range_mut(first..)).take_while(|it| it.from <= time + NEAR);
+        let expected = near.map(|spell| {
+            let own = expect(spell)?;
+            if spell.output.is_some() {
+                held = Some(own);
+                return held;
+            }
+            Some(held.map_or(own, |it| own.holding(it)))
         });
         Some((Expected::join(expected)?, is_known, reading))
     }

@@ -182,3 +182,56 @@ async fn a_start_with_no_rows_allows_whatever_the_devices_can_make_but_ends_no_a
     let raised = readings.map(|it| meter(&mut plant, it).is_some());
     assert_eq!(raised, [false, false, false, true, true, false, true]);
 }
+
+#[tokio::test]
+async fn the_held_exchange_counts_only_as_far_as_the_devices_reach() {
+    for missed in [1, 6] {
+        let mut plant = Plant::new([1.0; 2], ERRORS);
+        plant.pass_fallback(1.8).await;
+        // With one battery of 1 MW, 1.8 MW needs a load of 0.7 MW or more.
+        for period in 0..=missed {
+            plant.go_to(period, 0.1);
+            plant.go_to(period, 3.0);
+        }
+        plant.rig.put("outages.csv", "id\na");
+        plant.wait(Duration::from_secs(1));
+        plant.go_to(missed, 6.0);
+        assert_eq!(meter(&mut plant, 1.8), None);
+        plant.load = (1..30).map(|it| (it, 0.2)).collect();
+        plant.forecast(-1);
+        assert!(alarm(&mut plant).is_some(), "{missed}");
+        assert_eq!(meter(&mut plant, 1.2), None);
+    }
+}
+
+#[tokio::test]
+async fn a_period_between_the_last_rows_and_a_reading_excuses_nothing() {
+    let mut plant = Plant::new([1.0; 2], ERRORS);
+    plant.load.insert(1, 1.9);
+    plant.forecast(-1);
+    plant.pass_fallback(1.0).await;
+    for period in 0..3 {
+        plant.go_to(period, 0.1);
+        plant.go_to(period, 3.0);
+    }
+    assert!(meter(&mut plant, 1.9).is_some());
+}
+
+#[test]
+fn a_renamed_column_does_not_keep_the_old_forecast() {
+    let mut plant = Plant::new([1.0; 2], ERRORS);
+    plant.wait(Duration::from_secs(90));
+    assert_eq!(meter(&mut plant, 1.0), None);
+    plant.wait(Duration::from_secs(60));
+    let rows = plant.forecast_from(-1);
+    let both = rows.replace('\n', ",1\n").replacen("sun,1", "sun,works", 1);
+    plant.rig.put("profiles.csv", &both);
+    plant.edit_devices(",mill,", ",works,");
+    assert_eq!(alarm(&mut plant), None);
+    plant.load = (-1..9).map(|it| (it, 0.1)).collect();
+    plant.rig.put(
+        "profiles.csv",
+        &plant.forecast_from(-1).replace("mill", "works"),
+    );
+    assert!(alarm(&mut plant).is_some());
+}
