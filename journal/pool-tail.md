@@ -21,6 +21,17 @@ Our wrong guess was that an area waits for its standby before it computes. It do
 - **A standby is chosen only for a step that can begin.**
 - **An area's keeper wakes for orders,** and no longer for each report of each machine.
 
+`bench/pool.py` ran generated areas of 200 to 1,500 buses on three machines of one core each, on a host that others kept busy. Each cell has one figure for each run.
+
+| `flexgate areas`, on all machines | before | after |
+| --- | --- | --- |
+| In a storm of 60 areas, CPU-s | 2.09, 2.53 | 1.15, 1.15 |
+| In a storm of 48 | 1.33, 2.01, 1.73, 1.42 | 0.64, 0.89, 0.78, 0.86 |
+| Idle, with two readers of events, ms a second for each area | 1.04, 1.19 | 0.63, 0.67 |
+| The last answer to a storm's forecasts, s | 0.7 to 1.6 | 0.8 to 1.2 |
+
+The three changes were measured together. **The slow delivery doesn't show at this size,** since steering grew with the square of the pool. So only a national run can show that it has gone.
+
 ## Even by itself
 
 The first machine at work plans, by the same code as `pool balance`, and gives ordinary orders. Two planners cost only needless moves.
@@ -33,6 +44,8 @@ The first machine at work plans, by the same code as `pool balance`, and gives o
 | Spread the standbys too | Each would copy an archive, for a gain only after a loss. `pool balance` still does |
 
 A move costs a cold summary in the next cycle, since the successor inherits the summary and not the search's state. So moves must gain 2 s and 8%. In the seeded test, costs that change by up to half from storm to storm move nothing.
+
+One of three machines came back after its areas had been taken over. Twenty seconds later they ran 19, 23 and 18 areas, and a storm took 19.1 s. Before, they stayed at 25, 35 and 0, and it took 24.9 s.
 
 ## An idle machine takes work
 
@@ -47,6 +60,15 @@ By the time one machine is idle, the others' areas all have coarse summaries. So
 
 A machine gives up the dearest of those that wait behind two for each core, to machines that have fewer than one and a half at work for each core. It stops 2 s before its own end.
 The areas stay where they went. The planner would bring them back if the slowness shows in no count, so it gives that machine none for half an hour.
+
+| a storm of 48 areas, s | before | after |
+| --- | --- | --- |
+| Three equal machines | 12.4 | 12.3 |
+| One is stopped for 40% of the time, which no count shows | 23.9 | 18.1 |
+| The next storm | 21.9 | 15.3 |
+| After `pool balance` has measured it | 14.0 | 15.5 |
+
+Each ran once. The cores allow 14.2 s, and the last row shows the noise. The slow machine must still make all its coarse summaries before it has any to give.
 
 Nothing moves within a minute of a gate that keeps to the clock, or for an area that makes no coarse summary.
 
@@ -72,4 +94,6 @@ That fits readings that came late from the benchmark's one Python process, and n
 
 ## What is left
 
+- A successor that has inherited a full summary proves the next cycle's from nothing. The active copy could ship [its notes](proofs-after-a-restart.md), but only the build that wrote them may believe them.
+- Each proof crosses to the standby in the middle of the storm. To send it later would leave a takeover without it.
 - Only 2 successors in the national day logged that they had inherited a summary, after 71 handovers and a power cut. In `bench/pool.py`, 38 of 38 did, and a trial's dates made no difference. The handovers fell in the cycle that had no readings, and we didn't reproduce that.

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::Machine;
 use crate::speed::Theft;
@@ -59,7 +59,7 @@ impl Machine {
         loop {
             let cores = theft.cores_left();
             self.change_report(|it| std::mem::replace(&mut it.cores, cores) != cores);
-            sleep(LOOK_EVERY).await;
+            idling::rest(LOOK_EVERY).await;
             let view = self.view();
             if !(self.peers.settings.borrow().balance && calm.is_due(&view)) {
                 continue;

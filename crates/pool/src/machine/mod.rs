@@ -16,6 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use axum::extract::Request;
 use axum::response::Response;
 use disk::{Format, RealDisk};
+use idling::rest;
 use protocol::pair::{LOCAL, Listener};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sd_notify::NotifyState;
@@ -127,6 +128,7 @@ pub struct Machine {
 
 /// Runs for ever, and starts any area that is added meanwhile. Its processes end with it.
 pub async fn run(folder: &Path, options: Options) -> Result<Infallible> {
+    idling::keep_in_step();
     let given = Settings::read(folder)?;
     let key = given.is_some().then(|| Key::read(folder)).transpose()?;
     let (name, settings) = match given {
@@ -208,7 +210,7 @@ async fn feed_watchdog() -> Infallible {
     loop {
         // A manager that doesn't read must not hold anything up.
         _ = spawn_blocking(|| sd_notify::notify(false, &[NotifyState::Watchdog])).await;
-        sleep(TICK).await;
+        rest(TICK).await;
     }
 }
 
@@ -400,7 +402,7 @@ impl Machine {
         };
         let save = async {
             loop {
-                sleep(TICK).await;
+                rest(TICK).await;
                 self.note_trouble("orders", self.save_orders().await);
             }
         };
@@ -413,7 +415,7 @@ impl Machine {
     /// Settings that are invalid, or leave this machine out, change nothing.
     async fn keep_settings(&self) -> Infallible {
         loop {
-            sleep(TICK).await;
+            rest(TICK).await;
             let (folder, name) = (self.folder.clone(), self.name.clone());
             let read = move || {
                 let settings = Settings::read(&folder)?.context("pool.toml has gone")?;

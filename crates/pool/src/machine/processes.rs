@@ -380,7 +380,7 @@ impl Nursery {
 async fn keep_beating(mut input: ChildStdin) -> Infallible {
     loop {
         _ = input.write_all(b"\n").await;
-        sleep(routes::BEAT).await;
+        idling::rest(routes::BEAT).await;
     }
 }
 
