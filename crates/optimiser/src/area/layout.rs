@@ -4,6 +4,9 @@
 //! Facets join the leading columns. Each further one is *lone*: it has only bounds of its own, and
 //! a part in links.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+
 use summary::Digest;
 
 use super::Unusable;
@@ -46,7 +49,51 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub fn new(
+    /// A fleet has few layouts, so its shapes share them.
+    pub fn shared(
+        columns: Columns,
+        (periods, links): (usize, usize),
+        slots: Lists<u32>,
+        terms: Lists<[u32; 2]>,
+    ) -> Result<Arc<Self>, Unusable> {
+        static IN_USE: Mutex<BTreeMap<Digest, Weak<Layout>>> = Mutex::new(BTreeMap::new());
+        let in_use = || IN_USE.lock().expect("no holder panics");
+        let sizes = [
+            periods,
+            links,
+            columns.joined,
+            columns.width,
+            columns.sides.len(),
+            columns.stored.len(),
+        ];
+        let sides = columns
+            .sides
+            .iter()
+            .map(|side| 2 * side.0 + usize::from(side.1 > 0.0));
+        let counts = (0..periods).flat_map(|period| [slots[period].len(), terms[period].len()]);
+        let numbers = (sizes.into_iter().chain(sides).chain(counts))
+            .chain(columns.stored.iter().copied())
+            .map(|number| number as u32)
+            .chain(
+                slots
+                    .items
+                    .iter()
+                    .chain(terms.items.as_flattened())
+                    .copied(),
+            );
+        let id = Digest::of(&numbers.flat_map(u32::to_le_bytes).collect::<Vec<_>>());
+        if let Some(known) = in_use().get(&id).and_then(Weak::upgrade) {
+            return Ok(known);
+        }
+        let new = Arc::new(Self::new(id, columns, (periods, links), slots, terms)?);
+        let mut in_use = in_use();
+        in_use.retain(|_, it| it.strong_count() > 0);
+        in_use.insert(id, Arc::downgrade(&new));
+        Ok(new)
+    }
+
+    fn new(
+        id: Digest,
         columns: Columns,
         (periods, links): (usize, usize),
         slots: Lists<u32>,
@@ -95,30 +142,6 @@ impl Layout {
             })
         }));
 
-        let sizes = [
-            periods,
-            links,
-            joined,
-            columns.width,
-            columns.sides.len(),
-            columns.stored.len(),
-        ];
-        let sides = columns
-            .sides
-            .iter()
-            .map(|side| 2 * side.0 + usize::from(side.1 > 0.0));
-        let counts = (0..periods).flat_map(|period| [slots[period].len(), terms[period].len()]);
-        let numbers = (sizes.into_iter().chain(sides).chain(counts))
-            .chain(columns.stored.iter().copied())
-            .map(|number| number as u32)
-            .chain(
-                slots
-                    .items
-                    .iter()
-                    .chain(terms.items.as_flattened())
-                    .copied(),
-            );
-        let id = Digest::of(&numbers.flat_map(u32::to_le_bytes).collect::<Vec<_>>());
         Ok(Self {
             id,
             periods,
@@ -135,4 +158,14 @@ impl Layout {
 /// Each index with itself and each later one.
 fn pairs(count: usize) -> impl Iterator<Item = (usize, usize)> {
     (0..count).flat_map(move |a| (a..count).map(move |b| (a, b)))
+}
+
+#[test]
+fn shapes_share_a_layout_if_they_differ_only_in_numbers() {
+    let start = "2027-06-01T00:00:00Z".parse().unwrap();
+    let [first, second, longer] = [(20.0, 37), (5.0, 37), (20.0, 38)].map(|(mw, periods)| {
+        let summary = synthetic::summaries::stand_in("a", mw, start, periods, 1);
+        super::Shape::new(&summary).unwrap().layout
+    });
+    assert!(Arc::ptr_eq(&first, &second) && longer.periods == 38);
 }

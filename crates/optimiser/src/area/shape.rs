@@ -1,5 +1,7 @@
 //! A summary's facets and links, rearranged for the Newton step.
 
+use std::sync::Arc;
+
 use grid::Complex;
 use summary::{Miss, Summary};
 
@@ -17,7 +19,7 @@ const ROUNDING: f64 = 1e-14;
 pub(super) const STORED: &str = "stored_mwh";
 
 pub struct Shape {
-    pub(crate) layout: Layout,
+    pub(crate) layout: Arc<Layout>,
     /// How many columns each period has.
     pub(super) widths: Vec<usize>,
     pub(super) plans: Vec<Complex>,
@@ -77,7 +79,7 @@ impl Shape {
         links.retain(|link| link.max < 0.0 || link.terms.iter().any(|term| term.2 != 0.0));
         links.sort_by_cached_key(|it| (it.terms.iter().map(|term| term.0).max(), it.terms.len()));
         let (slots, terms) = by_period(&links, periods.len(), joined);
-        let layout = Layout::new(
+        let layout = Layout::shared(
             columns,
             (periods.len(), links.len()),
             Lists::new(slots.iter().map(|slots| slots.links.iter().copied())),
