@@ -16,8 +16,9 @@ static HEAP: Heap = Heap;
 /// It is never cleared, and whoever holds a block that was allocated after it was set has seen it set.
 static IS_OWN: AtomicBool = AtomicBool::new(false);
 
-/// Free pages are kept for a few times this long. With the default of a second, clearing them again took a twelfth of a solve.
-const KEPT_MS: std::ffi::c_long = 60_000;
+/// Free pages are kept from cycle to cycle. With the default of a second, clearing them again took a twelfth of a solve,
+/// and the kernel may have to compact its memory for each.
+const KEPT_MS: std::ffi::c_long = 3_600_000;
 
 /// For all that this process allocates from now on.
 pub fn use_own_heap() {
