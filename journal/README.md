@@ -160,6 +160,7 @@ The [docs](../README.md) describe the present.
 | | [corridors](corridors.md) | Periods take their last steps alone, and still keep the ramps |
 | | [no-margin](no-margin.md) | Why a schedule keeps no room for an area's tolerance |
 | | [contingencies](contingencies.md) | Preventive N-1 in AC |
+| | [cheaper-checks](cheaper-checks.md) | What a national scheduler spends its cores on |
 | | [both-solve](both-solve.md) | Whether the standby solves too |
 | | [carried-limits](carried-limits.md) | What a cycle may carry to the next |
 | | [stopgap](stopgap.md) | A schedule that contingencies can't make late |
