@@ -297,7 +297,6 @@ impl Solver {
         self.packs.remove_unused();
         pace.set_up();
         pace.await_turn()?;
-        crate::os::regain_heap();
         lock(&self.notebook).restore(&mut warm);
         let spool = self.packs.spool();
         // A coarse summary has no room beside a store that its plan fills, so it would only be made twice.
@@ -319,6 +318,9 @@ impl Solver {
             crate::os::processor_time(),
         );
         let is_long = full.open_periods() > SHORT_RUN;
+        if is_long {
+            crate::os::regain_heap();
+        }
         pace.open(full.open_periods());
         coarse.take_if(|_| !is_long);
         if pace.needs_coarse() {
