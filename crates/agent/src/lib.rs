@@ -27,10 +27,10 @@ use tokio::sync::{Mutex, watch};
 pub use confine::Confine;
 pub use enrolment::{Tie, first_fallback, limits, sections, terms};
 pub use meter_log::{MeterHistory, MeterLog, MeterRows, RegistryProgress};
-pub use site::next_gate;
 pub use site::{
     Files, Input, Pass, Plan, Progress, Proof, Rejection, Saved, Setting, Site, Study, Unheeded,
 };
+pub use site::{frozen_summary, next_gate};
 
 /// The pause after a call or a write fails for a reason that time may cure.
 const RETRY: Duration = Duration::from_millis(500);
@@ -147,6 +147,7 @@ impl<S: Site> Agent<'_, S> {
             (setting.dispute).take_if(|_| sure_of.as_ref() == Some(&ties));
             sure_of = setting.dispute.is_none().then_some(ties);
             self.site.note_view(&setting);
+            self.site.note_frozen(frozen_summary(&seen));
             self.site.note_twin(seen.status.has_standby);
             let findings = Vec::from_iter(seen.status.plant_findings());
             (self.site).note_findings((!findings.is_empty()).then(|| findings.join("; ")));

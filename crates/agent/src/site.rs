@@ -8,7 +8,7 @@ use grid::PERIOD;
 use jiff::{SignedDuration, Timestamp};
 use ledger::{AreaView, Cycle, Fallback, Terms, Tie, Verdict, Verification};
 use serde::{Deserialize, Serialize};
-use summary::{Delivery, Digest, Quality};
+use summary::{Basis, Delivery, Digest, Quality};
 use tokio::sync::{oneshot, watch};
 
 use super::MeterLog;
@@ -77,6 +77,14 @@ impl Setting {
                 (report.cycle, from)
             }),
         }
+    }
+}
+
+/// The cycle and the digest of the area's summary, while a closed gate awaits its schedule.
+pub fn frozen_summary(view: &AreaView) -> Option<(u64, Digest)> {
+    match view.status.basis {
+        Basis::Summary { digest, .. } => view.cycle.closed_at.map(|_| (view.cycle.number, digest)),
+        _ => None,
     }
 }
 
@@ -356,6 +364,9 @@ pub trait Site: Send + Sync {
     ) -> impl Future<Output = ()> + Send {
         self.follow(schedule.header.cycle, setting, None)
     }
+
+    /// Is told [`frozen_summary`] of each view. As a rule, that is the next to be archived.
+    fn note_frozen(&self, _summary: Option<(u64, Digest)>) {}
 
     /// Whether it keeps the proof of each summary that a schedule named.
     fn has_archive(&self) -> bool {

@@ -17,7 +17,7 @@ const STATE: &str = "journal journal.behind claims homes proved-periods status.j
     meter/* pages/pages-* proofs/* results/*";
 const OUTPUTS: &str =
     "now.csv running.csv setpoints.csv devices.csv schedule.json incarnation *.draft";
-const ARCHIVE: &str = "cycle-*.proof stored/*";
+const ARCHIVE: &str = "cycle-*.proof stored/* early/pages-*";
 const ARCHIVED_PAGES: &str = "pages/pages-*";
 const MARK: &str = ".flexgate-owner";
 

@@ -99,13 +99,14 @@ pub fn keep(
 ) -> io::Result<()> {
     disk::mark(archive, &owner(area))?;
     in_turn(archive, || {
-        copy_pages(pages, archive.join(PAGES), cycle, private)?;
+        copy_pages(pages, archive, cycle, private)?;
         let (disk, name) = (RealDisk::open(archive)?, name_of(cycle));
         file(&disk, &name, private)
     })
 }
 
-fn copy_pages(pages: &Path, folder: PathBuf, cycle: u64, private: &[u8]) -> io::Result<()> {
+fn copy_pages(pages: &Path, archive: &Path, cycle: u64, private: &[u8]) -> io::Result<()> {
+    let folder = archive.join(PAGES);
     let (copies, originals) = (RealDisk::open(&folder)?, RealDisk::open(pages)?);
     let index = PrivateProof::decode("the proof", private)?.evidence;
     let open = |folder| Evidence::from_bytes(&index, Some(folder)).ok();
@@ -116,6 +117,7 @@ fn copy_pages(pages: &Path, folder: PathBuf, cycle: u64, private: &[u8]) -> io::
     // so the copy only gains what it has grown by, and pages that have been checked.
     for name in &names {
         let (original, copy) = (pages.join(name), folder.join(name));
+        crate::early::take(archive, name, 0)?;
         if !copy.try_exists()? {
             disk::replace_with(&copies, name, |draft| {
                 fs::copy(&original, folder.join(draft)).map(drop)

@@ -2,6 +2,7 @@
 //! named in its [`archive`], and copies of those in an object store ([`uploader`]).
 
 pub mod archive;
+pub mod early;
 pub mod pages;
 pub mod store;
 pub mod trimming;

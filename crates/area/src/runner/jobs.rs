@@ -46,6 +46,7 @@ impl StationRunner {
             never = self.keep_shipping().if_woken() => never,
             never = self.keep_names_right(client).if_woken() => never,
             never = self.keep_proofs_settled(client).if_woken() => never,
+            never = self.keep_copying_early().if_woken() => never,
             never = self.watch_proofs().if_woken() => never,
             never = self.watch_certificate().if_woken() => never,
             never = self.write_status().if_woken() => never,
@@ -115,6 +116,7 @@ impl StationRunner {
             let setting = self.own(&Setting::of(&view));
             self.post.send(Event::Opened(setting.into()));
             self.hear_inputs(&view.inputs);
+            self.note_frozen(agent::frozen_summary(&view));
             rest(2 * TICK).await;
             match client.watch(&self.area, view.revision).await {
                 Ok(next) => view = next,

@@ -3,6 +3,7 @@
 //! [`station::state`] makes every decision. A [`StationRunner`] only brings it events, from its documents and the agent, and
 //! carries out its commands.
 
+mod early_pages;
 mod exit;
 mod intake;
 mod jobs;
@@ -131,6 +132,8 @@ pub struct StationRunner {
     time_asked: watch::Sender<Option<Duration>>,
     revision: watch::Sender<Current>,
     rehearsals: Rehearsals,
+    /// As [`agent::frozen_summary`].
+    frozen: watch::Sender<Option<(u64, summary::Digest)>>,
     /// More may join them while one is on its way.
     queued_switches: Mutex<Vec<inputs::Switch>>,
     /// What the registry should note, once this copy is active.

@@ -140,6 +140,7 @@ impl StationRunner {
             post: EventSender(sender, Arc::default()),
             past: past::PastFile::new(config),
             rehearsals: Default::default(),
+            frozen: watch::Sender::default(),
             queued_switches: Mutex::default(),
             jobs,
             wake: watch::Sender::default(),

@@ -549,6 +549,10 @@ impl Site for StationRunner {
         self.carry_out((orders, None), None).await;
     }
 
+    fn note_frozen(&self, summary: Option<(u64, Digest)>) {
+        super::replace_other(&self.frozen, summary);
+    }
+
     fn has_archive(&self) -> bool {
         self.config.archive.is_some()
     }

@@ -202,6 +202,9 @@ impl StationRunner {
         ensure!(item.batch == FileBatch::Archive && item.is_pack && self.has(&original)?);
         let (disk, path) = self.place(item)?;
         let folder = self.config.archive.as_ref().context("it has a place")?;
+        if proofs::early::take(folder, &item.name, item.length)? {
+            return Ok(());
+        }
         Ok(disk::replace_with(&*disk, &path, |draft| {
             std::fs::copy(
                 self.solver.pages.join(&path),

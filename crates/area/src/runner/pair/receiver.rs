@@ -31,8 +31,13 @@ fn encode<T: Serialize>(reply: Result<T>) -> Bytes {
 }
 
 impl Pair {
-    pub(super) fn is_waiting(&self) -> bool {
+    pub fn is_waiting(&self) -> bool {
         matches!(*self.role.borrow(), Role::Waiting { .. })
+    }
+
+    /// Whether the other copy has sent it.
+    pub fn has_proof_of(&self, summary: summary::Digest) -> bool {
+        lock(&self.stock).has(summary)
     }
 
     /// Gives the incarnation that it waits behind.
@@ -191,7 +196,7 @@ impl StationRunner {
             unshared: Vec::new(),
             named: status.incarnation,
             saved_in: status.saved.as_ref().map(|it| it.cycle),
-            proved: proved.filter(|it| !pair.is_waiting() || lock(&pair.stock).has(*it)),
+            proved: proved.filter(|it| !pair.is_waiting() || pair.has_proof_of(*it)),
             is_outrun: lock(&pair.looks).is_outrun(),
             trouble: status.own_trouble(),
             is_stopped: status

@@ -37,6 +37,47 @@ async fn no_summary_rests_on_pages_that_are_lost_or_damaged() {
 }
 
 #[tokio::test]
+async fn pages_that_were_copied_at_the_gate_are_checked_and_moved_in_or_else_go_at_the_next() {
+    use std::os::unix::fs::MetadataExt;
+    let rig = Rig::with_readings();
+    let files = |folder: &str| {
+        let all = rig
+            .folder
+            .path()
+            .join(folder)
+            .read_dir()
+            .into_iter()
+            .flatten()
+            .flatten();
+        BTreeMap::from_iter(all.map(|it| (it.metadata().unwrap().ino(), it.path())))
+    };
+    let freeze = async |cycle, forecast_share| {
+        rig.put("profiles.csv", &forecast([forecast_share; 20]));
+        let (proof, store) = (
+            rig.prove().await,
+            store::Store::new(rig.station.around.disk.clone()),
+        );
+        let summary = Digest::of(&proof.summary);
+        store
+            .save_proof(cycle, summary, &proof.private)
+            .await
+            .unwrap();
+        rig.station.copy_early((cycle, summary)).unwrap();
+        (proof, files("archive/early"))
+    };
+    let (_, skipped) = freeze(1, 0.3).await;
+    assert!(!skipped.is_empty() && files("archive/pages").is_empty());
+    let (named, early) = freeze(2, 0.7).await;
+    assert!(!early.is_empty() && skipped.values().all(|it| !it.exists()));
+
+    early
+        .values()
+        .for_each(|it| fs::write(it, "rotten").unwrap());
+    rig.reprove(2, named).await;
+    assert!(files("archive/pages").keys().eq(early.keys()) && files("archive/early").is_empty());
+}
+
+#[tokio::test]
 async fn damage_in_the_state_never_replaces_an_archived_page() {
     let rig = Rig::with_readings();
     rig.reprove(1, rig.prove().await).await;
