@@ -98,6 +98,7 @@ The [docs](../README.md) describe the present.
 | | [gateway](gateway.md) | Which side controls which data, and what vouches for a valid output |
 | | [live-inputs](live-inputs.md) | How outputs are guarded against new and bad input |
 | | [area-speed](area-speed.md) | Where an area's time goes, around its summary |
+| | [idling](idling.md) | What an area and its standby spend outside their arithmetic |
 | | [after-the-gate](after-the-gate.md) | Where the time from publication to the last result goes |
 | | [next-cycle](next-cycle.md) | What is kept when the window moves on |
 | | [calm-summary](calm-summary.md) | Working out only what a cycle has changed |
