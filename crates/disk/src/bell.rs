@@ -55,9 +55,12 @@ fn listen(tell: &mpsc::Sender<pid_t>, ring: &watch::Sender<()>) {
     }
 }
 
-/// It has the folder that its path led to last, by device and inode, and that folder's file if it rings.
+/// A folder's device and inode, and its file if it rings.
+type Hung = ((u64, u64), Option<File>);
+
+/// It has the folder that its path led to last.
 #[derive(Debug, Default)]
-pub struct Bell(Mutex<Option<((u64, u64), Option<File>)>>);
+pub struct Bell(Mutex<Option<Hung>>);
 
 impl Bell {
     /// As [`crate::Disk::watch_names`].
