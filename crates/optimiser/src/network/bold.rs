@@ -11,6 +11,8 @@ use crate::{Haste, Hurry};
 const MOST_STEPS: usize = 100;
 /// A rough solve stops after so many if its period is [flooded](crate::flood), since that never settles.
 const FLOODED_STEPS: usize = 30;
+/// It also stops once two looks have found the same violation, to within this share.
+const SETTLED_SHARE: f64 = 0.02;
 /// It looks this often whether it is still wanted.
 const STEPS_A_LOOK: usize = 10;
 /// The first barriers to try, in MW at the dearest price. The first suits a grid that can meet its
@@ -145,24 +147,34 @@ impl<'a, 'o> Bold<'a, 'o> {
     /// Takes checked steps only if it doesn't balance without them, since they can cost a hundred ordinary solves.
     pub fn roughly(mut self, haste: Hurry) -> Dispatch {
         let (grid, outlook) = (self.period.model.grid, self.outlook);
-        let mut is_solved = false;
+        let mut best: Option<Dispatch> = None;
         for most in (FLOODED_STEPS..=MOST_STEPS).step_by(STEPS_A_LOOK) {
-            is_solved = self.approach_within(most, 0.0, haste);
-            if is_solved
-                || haste() == Haste::Cancelled
-                || is_plainly_flooded(grid, outlook, &self.period.state())
-            {
+            if self.approach_within(most, 0.0, haste) || haste() == Haste::Cancelled {
+                best = Some(self.period.dispatch());
+                break;
+            }
+            let is_last =
+                most == MOST_STEPS || is_plainly_flooded(grid, outlook, &self.period.state());
+            // Where losses pay, the steps pass through wild states, and the last may be one. So each look counts.
+            let found = match self.period.is_concave() {
+                true => self.period.at_rest(),
+                false if is_last => self.period.dispatch(),
+                false => continue,
+            };
+            let is_same = |it: &Dispatch| {
+                (it.is_balanced && found.is_balanced)
+                    && (it.penalty - found.penalty).abs() < SETTLED_SHARE * found.penalty
+            };
+            let is_settled = best.as_ref().is_some_and(is_same);
+            best = best.filter(|it| !found.is_better_than(it)).or(Some(found));
+            if is_last || is_settled {
                 break;
             }
         }
-        if !is_solved && self.period.is_concave() && haste() < Haste::Cancelled {
-            self.period.come_to_rest();
+        match best {
+            Some(best) if best.is_balanced || haste() == Haste::Cancelled => best,
+            _ => self.finish().0,
         }
-        let found = self.period.dispatch();
-        if found.is_balanced || haste() == Haste::Cancelled {
-            return found;
-        }
-        self.finish().0
     }
 
     fn so_far(&mut self) -> Solved<'a> {

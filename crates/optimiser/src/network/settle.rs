@@ -29,17 +29,18 @@ const MOST_RESTING_STEPS: usize = 30;
 impl GridIterate<'_> {
     /// Balances it near where it is, however far that is from an optimum. Where losses pay, steps
     /// that are free to move the voltages go on finding more, and never balance.
-    pub(super) fn come_to_rest(&mut self) {
-        let barrier = self.barrier();
-        self.least_damping = RESTING_DAMPING * self.price_level();
+    pub(super) fn at_rest(&self) -> Dispatch {
+        let (mut period, barrier) = (self.clone(), self.barrier());
+        period.least_damping = RESTING_DAMPING * self.price_level();
         for _ in 0..MOST_RESTING_STEPS {
-            if self.is_balanced() {
+            if period.is_balanced() {
                 break;
             }
-            self.centre(barrier);
-            self.least_damping *= 2.0;
+            period.centre(barrier);
+            period.least_damping *= 2.0;
         }
-        self.least_damping = 0.0;
+        period.least_damping = 0.0;
+        period.dispatch()
     }
 
     /// Balances it around these exchanges, if a few steps will do it.

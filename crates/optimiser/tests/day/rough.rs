@@ -107,3 +107,51 @@ fn a_rough_schedule_of_a_surplus_or_a_shortage_is_true_and_takes_a_few_ordinary_
         }
     }
 }
+
+fn unserved_mw_on_a_long_day(mut fleet: Fleet) -> f64 {
+    let loads = (0..48).map(|it| 0.64 + 0.008 * f64::from(it));
+    fleet.outlooks = loads.map(Outlook::intact).collect();
+    let (outcome, took) = rough(&fleet);
+    let each = outcome.periods.iter().map(|it| it.violations.unserved_mw);
+    println!("{took:?}: {:.0?}", Vec::from_iter(each));
+    outcome.violations.unserved_mw
+}
+
+/// Sums over the whole grid don't show such a flood, so its steps go on, and pass through wild states.
+#[test]
+fn a_rough_schedule_of_a_surplus_beside_a_shortage_is_true() {
+    let mut fleet = spurred(10.0);
+    let (bus, line) = (fleet.case.buses[1].clone(), fleet.case.branches[0].clone());
+    fleet.case.buses.push(Bus {
+        id: BUSES as u64 + 1,
+        load: Complex::new(30.0, 10.0),
+        ..bus
+    });
+    fleet.case.branches.push(Branch {
+        from: 1,
+        to: BUSES,
+        impedance: Complex::new(1.0, 5.0),
+        ..line
+    });
+    // With both plants at their least and that load shed, no period is further out.
+    assert!(unserved_mw_on_a_long_day(fleet) < 90.0);
+}
+
+#[test]
+fn so_is_one_of_a_surplus_beside_a_healthy_island() {
+    let mut fleet = spurred(10.0);
+    let (bus, line) = (fleet.case.buses[1].clone(), fleet.case.branches[0].clone());
+    fleet.case.buses.extend([0, 1].map(|it| Bus {
+        id: BUSES as u64 + 1 + it,
+        load: Complex::new(150.0, 10.0) * it as f64,
+        ..bus.clone()
+    }));
+    fleet.case.branches.push(Branch {
+        from: BUSES,
+        to: BUSES + 1,
+        ..line
+    });
+    fleet.case.generators.push(plant(BUSES, 400.0, 40.0));
+    // With no losses, 60.6 MW would be left over in the lightest period.
+    assert!(unserved_mw_on_a_long_day(fleet) < 63.0);
+}
