@@ -9,7 +9,7 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use mimalloc::MiMalloc;
-use mimalloc::sys::{mi_any_heap_contains, mi_option_purge_delay};
+use mimalloc::sys::{mi_any_heap_contains, mi_option_arena_reserve, mi_option_purge_delay};
 
 #[global_allocator]
 static HEAP: Heap = Heap;
@@ -19,10 +19,19 @@ static IS_OWN: AtomicBool = AtomicBool::new(false);
 /// Free pages are kept from cycle to cycle. With the default of a second, clearing them again took a twelfth of a solve,
 /// and the kernel may have to compact its memory for each.
 const KEPT_MS: std::ffi::c_long = 3_600_000;
+/// The heap first grows by this much address space at a time. An operator may have capped that.
+const GROWTH_KB: std::ffi::c_long = 128 << 10;
 
-/// For all that this process allocates from now on.
+/// For all that this process allocates from now on. Call before any thread starts.
 pub fn use_own_heap() {
     mimalloc::option_set(mi_option_purge_delay, KEPT_MS);
+    mimalloc::option_set(mi_option_arena_reserve, GROWTH_KB);
+    // Each thread still asks glibc for a few bytes, and would get 64 MB of address space for them.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it takes no pointers, and only changes where later allocations come from.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
     IS_OWN.store(true, Relaxed);
 }
 
