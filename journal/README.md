@@ -112,6 +112,7 @@ The [docs](../README.md) describe the present.
 | | [area-profile](area-profile.md) | Where an area's time goes, and what follows a storm |
 | | [early-gates](early-gates.md) | When to make a coarse summary |
 | | [turns](turns.md) | Many areas on one machine |
+| | [leisure](leisure.md) | An area's work beside its summaries: later periods, the running period and verification |
 | | [ties](ties.md) | Ties that switch while an area isn't listening |
 | | [outputs-keep-claims](outputs-keep-claims.md) | Outputs keep what the saved summary claimed |
 | | [manifest](manifest.md) | What the other copy lacks |
