@@ -54,6 +54,7 @@ So only a scheduler uses it. These are single runs of the `gates` example throug
 - The kernel's part is now the heap's growth in the first two cycles. In one run, on a machine whose memory was full of files, compacting it for huge pages took about 7 of a gate's 72 CPU-s. So free pages are kept for hours.
 - **It broke `overloaded-day-outlasts-deadline`,** whose scheduler has 4 GB of address space. mimalloc reserved 1 GB at a time, and glibc still gave each thread an arena: 3.9 GB in all, against 2.1 before.
   With 128 MB at a time and one arena it takes 2.5. Its peak memory there is 2.2 GB, against 1.9.
+- A small scheduler pays for huge pages: 46 and 74 MB in two scripts, against 36 and 44, and a third of a second more in the kernel on that full machine.
 - Preloading conda-forge's library did nothing, since it doesn't replace `malloc`.
 
 ## Preparing the sets
