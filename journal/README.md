@@ -170,6 +170,7 @@ The [docs](../README.md) describe the present.
 | | [audit-of-room](audit-of-room.md) | An audit of the room, apart from the solve |
 | | [tighter-room](tighter-room.md) | How much room the errors really need |
 | | [first-period-afresh](first-period-afresh.md) | The first period owes nothing to another solve |
+| | [one-solve](one-solve.md) | One solve after a national gate |
 | | [one-area-costs-only-itself](one-area-costs-only-itself.md) | One area's figures cost only that area |
 | Testing | [drill](drill.md) | How a drill causes faults and plays the control system |
 | | [ports-to-documents](ports-to-documents.md) | The independent check of the tests that were ported to documents |

@@ -49,7 +49,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
 | [memory-passes-bound-on-five-replicas](memory-passes-bound-on-five-replicas.md) | 3 | open |
 | [miss-overstates-q](miss-overstates-q.md) | 3 | open |
-| [national-gate-solves-three-times](national-gate-solves-three-times.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [paced-feed-gaps-handover](paced-feed-gaps-handover.md) | 3 | open |
 | [plain-sets-shrank](plain-sets-shrank.md) | 3 | open |
@@ -1369,6 +1368,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [move-makes-renewal-cry-theft](move-makes-renewal-cry-theft.md) | 3 | fixed |
 | [move-starts-spare-folder](move-starts-spare-folder.md) | 3 | fixed |
 | [moved-gateway-cant-go-back-to-files](moved-gateway-cant-go-back-to-files.md) | 3 | fixed |
+| [national-gate-solves-three-times](national-gate-solves-three-times.md) | 3 | fixed |
 | [new-area-page-reads-all-history](new-area-page-reads-all-history.md) | 3 | fixed |
 | [new-areas-stay-on-one-machine](new-areas-stay-on-one-machine.md) | 3 | fixed |
 | [new-certificate-strands-copy](new-certificate-strands-copy.md) | 3 | fixed |
