@@ -70,6 +70,8 @@ The areas stay where they went. The planner would bring them back if the slownes
 
 Each ran once. The cores allow 14.2 s, and the last row shows the noise. The slow machine must still make all its coarse summaries before it has any to give.
 
+At first only the count said whether a machine was idle. On 36 public networks, the planner left one machine with three dear areas. It had nine after the next storm, and four after the one after that. So its work must now end before the giver's too. That run wasn't repeated.
+
 Nothing moves within a minute of a gate that keeps to the clock, or for an area that makes no coarse summary.
 
 ## A takeover keeps the summary

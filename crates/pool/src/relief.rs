@@ -19,9 +19,26 @@ fn at_work(report: &Report) -> impl Iterator<Item = (&String, &Standing)> {
     standings.filter(|it| it.1.is_summarising)
 }
 
+/// Another machine, with the costs of the areas that are at work there or on their way.
+struct Taker {
+    costs: Vec<f64>,
+    cores: f64,
+}
+
+impl Taker {
+    fn is_idle(&self) -> bool {
+        (self.costs.len() as f64) < IDLE_BELOW * self.cores
+    }
+
+    /// One dear area may keep all its cores busy.
+    fn left_s(&self) -> f64 {
+        self.costs.iter().sum::<f64>() / self.cores
+    }
+}
+
 /// The most useful first. Those that are `leaving` count as their standbys' work already.
 pub fn choose<'a>(
-    view: &View,
+    view: &'a View,
     own: &'a Report,
     is_leaving: impl Fn(&str) -> bool,
     may_leave: impl Fn(&str) -> bool,
@@ -42,22 +59,24 @@ pub fn choose<'a>(
     queue.sort_by(|a, b| cost(b.1).total_cmp(&cost(a.1)));
     let mut left_s = queue.iter().map(|it| cost(it.1)).sum::<f64>() / own.cores;
 
-    let room_at = |name| {
+    let taker = |name| {
         let report = &view.machines[name].report;
         let coming = leaving.iter().filter(|it| standby(it.1) == Some(name));
-        let busy = at_work(report).count() + coming.count();
-        (name, IDLE_BELOW * report.cores - busy as f64)
+        let costs = at_work(report).chain(coming.copied()).map(|it| cost(it.1));
+        let (costs, cores) = (Vec::from_iter(costs), report.cores);
+        (name, Taker { costs, cores })
     };
-    let mut rooms = BTreeMap::from_iter(view.at_work().map(room_at));
+    let mut takers = BTreeMap::from_iter(view.at_work().map(taker));
     let mut chosen = Vec::new();
     for &(area, standing) in &queue[begun..] {
-        let room = standby(standing).and_then(|it| rooms.get_mut(it));
-        if let Some(room) = room.filter(|it| **it > 0.0)
+        if let Some(taker) = standby(standing).and_then(|it| takers.get_mut(it))
+            && taker.is_idle()
+            && left_s > HANDOVER_S + cost(standing).max(taker.left_s())
             && standing.is_in_step
-            && left_s > HANDOVER_S + cost(standing)
             && may_leave(area)
         {
-            (*room, left_s) = (*room - 1.0, left_s - cost(standing) / own.cores);
+            taker.costs.push(cost(standing));
+            left_s -= cost(standing) / own.cores;
             chosen.push(area.as_str());
         }
     }
@@ -97,6 +116,16 @@ mod tests {
         assert_eq!(chosen(&view, &[]), "a0008 a0010 a0012");
         assert_eq!(chosen(&view, &["a0008", "a0012"]), "a0010");
         assert_eq!(chosen(&storm([20, 2], 1.0, true), &[]), "a0008");
+    }
+
+    #[test]
+    fn a_machine_with_one_dear_area_at_work_is_not_idle() {
+        let mut view = storm([20, 1], 1.0, true);
+        assert_eq!(chosen(&view, &[]), "a0008 a0010");
+        let other = Arc::make_mut(&mut view.machines.get_mut("m1").unwrap().report);
+        let dear = other.copies.get_mut("a0001").unwrap().standing.as_mut();
+        dear.unwrap().cost_s = Some(50.0);
+        assert_eq!(chosen(&view, &[]), "");
     }
 
     #[test]
