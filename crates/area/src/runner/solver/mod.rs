@@ -26,7 +26,7 @@ use prometheus_client::metrics::family::Family;
 use proofs::archive::{self, Origin, PAGES, PrivateProof};
 use station::search::Case;
 use station::{Config, inputs};
-use summariser::{Error, Run, Settings, WarmStart};
+use summariser::{Error, Progress, Run, Settings, WarmStart};
 use tokio::sync::oneshot;
 
 pub use allowance::Allowance;
@@ -323,7 +323,8 @@ impl Solver {
         }
         pace.open(full.open_periods());
         coarse.take_if(|_| !is_long);
-        if pace.needs_coarse() {
+        let is_beside = pace.has_slow_coarse();
+        if !is_beside && pace.needs_coarse() {
             self.send_coarse((&run, &spool), [case; 2], pace, &mut coarse);
         }
         let full = std::thread::scope(|scope| {
@@ -331,10 +332,12 @@ impl Solver {
             let (run, coarse) = ((&run, &spool), &mut coarse);
             if coarse.is_some() {
                 scope.spawn(move || {
-                    while ended.recv_timeout(LOOK) == Err(RecvTimeoutError::Timeout) {
+                    let mut wait = if is_beside { Duration::ZERO } else { LOOK };
+                    while ended.recv_timeout(wait) == Err(RecvTimeoutError::Timeout) {
                         if pace.needs_coarse() {
                             return self.send_coarse(run, [case; 2], pace, coarse);
                         }
+                        wait = LOOK;
                     }
                 });
             }
@@ -364,6 +367,8 @@ impl Solver {
         let packed = packed.and_then(|(coarse, case)| {
             *lock(&self.coarse) = Some(coarse.evidence().clone());
             *lock(&self.coarse_cost) = Some((Instant::now(), *lock(&pace.on_coarse)));
+            // Waiting for the disk takes no turn.
+            pace.rest();
             self.pack(&coarse, &case)
         });
         match packed {
@@ -434,8 +439,14 @@ impl Solver {
         summariser::Cause::ALL.map(count).iter().sum()
     }
 
-    pub fn coarse_cost(&self) -> std::sync::MutexGuard<'_, Option<(Instant, Duration)>> {
-        lock(&self.coarse_cost)
+    /// As if its last summaries had taken so long.
+    pub fn remember(&self, coarse: Duration, per_period: Duration) {
+        *lock(&self.coarse_cost) = Some((Instant::now(), coarse));
+        *lock(&self.per_period) = Some(per_period);
+    }
+
+    pub fn has_timed_coarse(&self) -> bool {
+        lock(&self.coarse_cost).is_some_and(|it| !it.1.is_zero())
     }
 
     /// Makes a run that is started now wait long.

@@ -57,7 +57,7 @@ async fn a_queued_area_whose_coarse_summary_was_no_quicker_makes_the_full_one_in
     let (rig, case) = Rig::with_whole_day().await;
     let mut solver = Solver::new(&rig.station.config, true);
     solver.board = Board::in_folder(&rig.folder, 1).patient();
-    *solver.coarse_cost() = Some((std::time::Instant::now(), Duration::from_hours(1)));
+    solver.remember(Duration::from_hours(1), Duration::from_millis(1));
     let mut other = solver.board.claim(BUSY);
     other.work = BUSY;
     assert!(other.renew(Urgency::FirstSummary));
@@ -66,6 +66,25 @@ async fn a_queued_area_whose_coarse_summary_was_no_quicker_makes_the_full_one_in
     let full = tokio::time::timeout(Duration::from_mins(2), full).await;
     full.expect("it has no summary").unwrap();
     assert!(coarse.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn a_slow_coarse_summary_is_made_beside_the_full_one_and_still_comes_first() {
+    let (rig, case) = Rig::with_whole_day().await;
+    let mut solver = Solver::new(&rig.station.config, true);
+    solver.board = Board::in_folder(&rig.folder, 1).patient();
+    solver.remember(Duration::from_secs(1), Duration::from_secs(1));
+    let mut other = solver.board.claim(Duration::from_hours(1));
+    other.work = BUSY;
+    assert!(other.renew(Urgency::FirstSummary));
+    let (solver, (sender, coarse)) = (Arc::new(solver), oneshot::channel());
+    let full =
+        tokio::spawn(async move { solver.summarise(case, None, Some(sender), async {}).await });
+    let first = tokio::time::timeout(Duration::from_mins(2), coarse).await;
+    first.expect("it has no summary").unwrap();
+    assert!(!full.is_finished());
+    drop(other);
+    full.await.unwrap().unwrap();
 }
 
 /// The battery must end the day with what it holds, so no summary of that has room for it to hold less.
@@ -97,7 +116,7 @@ async fn a_reading_that_the_coarse_summary_does_not_cover_gets_another() {
     assert!(solver.covering(&read).is_some());
     drop(first);
     let coarse = coarse.await.expect("it has no coarse summary");
-    assert!(solver.coarse_cost().is_some_and(|it| !it.1.is_zero()));
+    assert!(solver.has_timed_coarse());
     let summary = summary::Summary::decode(&coarse.summary).unwrap();
     let index = archive::PrivateProof::decode("the proof", &coarse.private)
         .unwrap()

@@ -131,6 +131,12 @@ impl<'a> Pace<'a> {
         !is_quick
     }
 
+    /// Whether a coarse summary is worth a thread of its own, so that the full one can take an idle core meanwhile.
+    pub fn has_slow_coarse(&self) -> bool {
+        let is_slow = (self.outlook.coarse_takes).is_some_and(|it| it > SLOW_RUN);
+        is_slow && self.outlook.threads.is_none()
+    }
+
     /// For each of its threads.
     fn time_left(&self) -> Duration {
         lock(&self.effort).time_left() / self.threads.load(Relaxed) as u32
