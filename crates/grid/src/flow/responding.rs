@@ -81,7 +81,10 @@ impl PowerFlow {
 /// The voltages that the responses go by, which lag behind the buses' own.
 struct Sensors<'a> {
     steady: &'a [C64s],
-    responses: [&'a [Response]; LANES],
+    /// The first lane's.
+    responses: &'a [Response],
+    /// Unless all lanes have the same: each response's [terms](term).
+    terms: Vec<C64s>,
     sensed: Vec<F64s>,
     injections: Vec<C64s>,
 }
@@ -92,9 +95,21 @@ impl<'a> Sensors<'a> {
         dispatch!(simd => for response in responses[0] {
             sensed.push(size(voltages[response.bus].load(simd)).into());
         });
+        let is_shared = responses.iter().all(|it| std::ptr::eq(*it, responses[0]));
+        let mut terms = Vec::new();
+        for place in (0..sensed.len()).filter(|_| !is_shared) {
+            let first = terms.len();
+            terms.resize(first + 3 + 2 * responses[0][place].ramps.len(), C64s::ZERO);
+            for (lane, own) in responses.iter().enumerate() {
+                for (index, lanes) in terms[first..].iter_mut().enumerate() {
+                    lanes.set_lane(lane, term(&own[place], index));
+                }
+            }
+        }
         Self {
             steady,
-            responses,
+            responses: responses[0],
+            terms,
             sensed,
             injections: Vec::new(),
         }
@@ -107,21 +122,17 @@ impl<'a> Sensors<'a> {
         if self.injections.is_empty() {
             self.injections = self.steady.to_vec();
         }
-        let first = self.responses[0];
-        if self.responses.iter().all(|it| std::ptr::eq(*it, first)) {
-            dispatch!(simd => for (response, sensed) in first.iter().zip(&self.sensed) {
-                let own = response.in_lanes(sensed.load(simd));
+        dispatch!(simd => {
+            let mut terms = &self.terms[..];
+            for (response, sensed) in self.responses.iter().zip(&self.sensed) {
+                let (v, count) = (sensed.load(simd), response.ramps.len());
+                let own = match terms.split_off(..3 + 2 * count) {
+                    Some(own) => respond(v, count, #[inline(always)] |it| own[it].load(simd)),
+                    None => respond(v, count, #[inline(always)] |it| C64::splat(simd, term(response, it))),
+                };
                 self.injections[response.bus].store(self.steady[response.bus].load(simd) + own);
-            });
-            return &self.injections;
-        }
-        for (place, sensed) in self.sensed.iter().enumerate() {
-            for (lane, responses) in self.responses.iter().enumerate() {
-                let response = &responses[place];
-                let whole = self.steady[response.bus].lane(lane) + response.at(sensed.0[lane]);
-                self.injections[response.bus].set_lane(lane, whole);
             }
-        }
+        });
         &self.injections
     }
 
@@ -129,7 +140,7 @@ impl<'a> Sensors<'a> {
     fn follow(&mut self, voltages: &[C64s]) -> [f64; LANES] {
         dispatch!(simd => {
             let mut lags = F64::splat(simd, 0.0);
-            for (response, sensed) in self.responses[0].iter().zip(&mut self.sensed) {
+            for (response, sensed) in self.responses.iter().zip(&mut self.sensed) {
                 let lag = size(voltages[response.bus].load(simd)) - sensed.load(simd);
                 lags = lag.abs().simd_gt(lags).select(lag.abs(), lags);
                 sensed.accumulate(lag * response.pace());
@@ -143,4 +154,58 @@ impl<'a> Sensors<'a> {
 #[inline(always)]
 fn size<S: Simd>(voltage: C64<S>) -> F64<S> {
     (voltage.re * voltage.re + voltage.im * voltage.im).sqrt()
+}
+
+/// A response's base and its parts for each unit of voltage and of its square. Then each ramp's two ends, and its slope.
+#[inline(always)]
+fn term(response: &Response, index: usize) -> Complex {
+    let Some(place) = index.checked_sub(3) else {
+        return [response.base, response.per_voltage, response.per_square][index];
+    };
+    let ramp = &response.ramps[place / 2];
+    [Complex::new(ramp.ends[0], ramp.ends[1]), ramp.slope][place % 2]
+}
+
+/// [`Response::at`] in lanes, with the same bits.
+#[inline(always)]
+fn respond<S: Simd>(v: F64<S>, ramps: usize, term: impl Fn(usize) -> C64<S>) -> C64<S> {
+    let mut ramped = C64::zero(v.simd);
+    for ramp in 0..ramps {
+        let (ends, slope) = (term(3 + 2 * ramp), term(4 + 2 * ramp));
+        let climbed = v.max(ends.re).min(ends.im) - ends.re;
+        ramped += C64::new(climbed * slope.re, climbed * slope.im);
+    }
+    let (base, per_voltage, per_square) = (term(0), term(1), term(2));
+    let (rise, square) = (v - 1.0, v * v - 1.0);
+    C64::new(
+        base.re + rise * per_voltage.re + square * per_square.re,
+        base.im + rise * per_voltage.im + square * per_square.im,
+    ) + ramped
+}
+
+#[test]
+fn each_lane_injects_exactly_what_its_own_responses_give() {
+    let mut ramps = 0;
+    for seed in 0..100 {
+        let day = crate::testing::responding_day(seed, 3);
+        let own: [_; LANES] = std::array::from_fn(|lane| day.responses(lane % 3));
+        let voltages = std::array::from_fn(|lane| 0.9 + 0.03 * lane as f64);
+        let (re, im, buses) = (F64s(voltages), F64s::ZERO, day.network.buses.len());
+        let steady = vec![C64s::ZERO; buses];
+        for lanes in [own.each_ref().map(|it| &it[..]), [&own[1][..]; LANES]] {
+            let mut sensors = Sensors::new(&steady, lanes, &vec![C64s { re, im }; buses]);
+            let injections = sensors.inject();
+            for (lane, responses) in lanes.into_iter().enumerate() {
+                for it in responses {
+                    assert_eq!(
+                        injections[it.bus].lane(lane),
+                        it.at(voltages[lane]),
+                        "seed {seed}"
+                    );
+                    ramps += it.ramps.len();
+                }
+            }
+        }
+    }
+    assert!(ramps > 100, "{ramps}");
 }

@@ -8,7 +8,6 @@ mod responder;
 mod rule;
 mod uncut;
 
-use crate::lanes::{C64, F64, Simd, prelude::*};
 use crate::{Complex, Period};
 #[cfg(feature = "testing")]
 pub(crate) use placing::JUST_ABOVE;
@@ -48,21 +47,6 @@ impl Period {
 impl Response {
     pub fn at(&self, v: f64) -> Complex {
         self.base + self.per_voltage * (v - 1.0) + self.per_square * (v * v - 1.0) + self.ramped(v)
-    }
-
-    /// [`Self::at`] in lanes, with the same bits.
-    #[inline(always)]
-    pub(crate) fn in_lanes<S: Simd>(&self, v: F64<S>) -> C64<S> {
-        let mut ramped = C64::zero(v.simd);
-        for ramp in &self.ramps {
-            let climbed = v.max(ramp.ends[0]).min(ramp.ends[1]) - ramp.ends[0];
-            ramped += C64::new(climbed * ramp.slope.re, climbed * ramp.slope.im);
-        }
-        let (rise, square) = (v - 1.0, v * v - 1.0);
-        C64::new(
-            rise * self.per_voltage.re + self.base.re + square * self.per_square.re,
-            rise * self.per_voltage.im + self.base.im + square * self.per_square.im,
-        ) + ramped
     }
 
     fn ramped(&self, v: f64) -> Complex {
