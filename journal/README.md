@@ -111,6 +111,7 @@ The [docs](../README.md) describe the present.
 | | [around-the-summary](around-the-summary.md) | A calm cycle, around the summary |
 | | [area-profile](area-profile.md) | Where an area's time goes, and what follows a storm |
 | | [early-gates](early-gates.md) | When to make a coarse summary |
+| | [a-storms-summaries](a-storms-summaries.md) | Areas with Q(U), a hasty outer bound, and the coarse summaries that can be spared |
 | | [turns](turns.md) | Many areas on one machine |
 | | [leisure](leisure.md) | An area's work beside its summaries: later periods, the running period and verification |
 | | [ties](ties.md) | Ties that switch while an area isn't listening |

@@ -1,0 +1,80 @@
+# The work around a storm's summaries
+
+## The problem
+
+An ordinary cold summary has [a flat profile](flat-profile.md). But a live storm also pays for coarse summaries, and for an outer bound that no scheduler reads.
+On public networks, the 15% of areas with Q(U) took 160 of 271 CPU-s.
+
+Times are CPU time on four cores of a very busy Zen 5, where equal work differed by up to a fifth. So gains are also given as shares of a profile.
+The samples are 14 areas with Q(U) and 40 without from `public_fleet.py --seed 8317`, and 32 from `generate --seed 9157`.
+
+| a full summary, old and new in turn | before, s | after, s | the sets |
+| --- | --- | --- | --- |
+| With Q(U) | 33.6, 32.2 | 21.7, 22.0 | The same bits |
+| Public, without | 10.5, 10.9 | 9.9, 10.8. The profile says 8% less | The same bits |
+| Generated | 39.7 | 35.6. The profile says 2% less | The same bits |
+
+## Areas with Q(U)
+
+**Any change to a choice moves single areas by whole percents,** either way, since each period starts from the last. So only changes that keep every bit could stay within 0.5% in each area.
+
+| change | its own gain, of the old time | |
+| --- | --- | --- |
+| `band_bend` solves both of its flows at once, to 5e-6 in place of 1e-10, and curves are followed in lanes | 11% | It had been 12%, and in no earlier profile. `miss` in Q rose by 0.1% in sum, and by up to 4% in a period, since the reach is widened by the flow's error |
+| Two witnesses go through each round together, with the usual signs as a case of their own. Pulls are eased under the lines at hand, and a large slice shares its points with spare lanes | 10% together | We didn't time these apart. By counts, the lines were 18% of the guides' flows, and spare lanes a quarter of the patches' rounds |
+| The hasty outer bound | 6% | Below |
+| A coarse summary leaves its `band_bend` to the full one | 2% of a live storm, by the profile | |
+| Curves in lanes where each lane has its own period | Not timed. Those flows were an eighth of the thread that sets up a calm cycle | |
+
+| [tried, and not kept](alternatives/comparison-fewer-guides.patch) | result |
+| --- | --- |
+| Two witnesses by calling one row's code twice | Nothing. A third of the samples waited for a root or a quotient, so we expected 1.6 times. But a busy twin core fills those waits anyway, and half of the instructions only read the row. Sharing those was the gain |
+| Three guides for a sector | Areas from 7% smaller to 3% larger |
+| Three guides for a patch | Up to 1.2% smaller, and 3.2% with the stores' energy spread |
+| Two rounds for a sector | Up to 1.5% smaller, and 13% with it spread |
+| Merging buses that have no device | Not built. The lines are part of the format, so the guides' flows must still visit every bus. That leaves the rounds, now a third of the time, and we estimate half of that. It would move the sets as above |
+
+## The tail
+
+The dearest areas already start first, and ended first in our drills. But a walk judges its effort by the tracer's steps alone, so 7 of the 14 dearest have one stretch, which only two threads can share.
+One took 3.7 s on four threads, for 5.3 CPU-s. Three stretches moved those seven's sets by −7% to +2%, so that stays. Sharing a proof's feeders between threads would keep the bits, for at most 1.6 times. It wasn't built.
+
+A coarse summary is 28% of such an area's full one, and ran before it on the same thread. One that took over 0.5 s now runs beside it.
+
+## The outer bound
+
+| the careful pass runs | Q(U): mean error, % of the width | generated | areas over the console's 15%, of 14 and 32 |
+| --- | --- | --- | --- |
+| As in `summarize` | 12.18 | 4.11 | 9, 1 |
+| While the gap is over 10% | 12.23 | 4.14 | 9, 1 |
+| **And the ceilings cost over 4%** | 12.75 | 4.14 | 9, 1 |
+| Never | 12.75 | 4.52 | 9, 2 |
+
+The gap alone saved next to nothing with Q(U), where it is the set's own. On the other public areas the error went from 2.13 to 2.19, and the bound from 14% of the time to 6%.
+What is left of the pass is 3% of the generated sample. We kept that, since without it another area raises the alarm.
+
+Refining after the save would need a second version of each summary, or put the same work into the next cycle. So a running area never refines, and `summarize` is how one asks for the tight bound.
+The first pass stays. Without its hints the error is 20 to 40%, as a coarse summary's is.
+
+## Coarse summaries
+
+They are 16% of a generated area's full summary, 28% with Q(U), and 35% on other public networks. **Most of that stays.**
+
+If the gate may close at any moment, each area that goes without a coarse summary falls back at some gate that it would otherwise have made.
+
+| option | verdict |
+| --- | --- |
+| None while the clock says that the gate is far, or because the last gates waited | That is [the old bug](bugs/early-gate-falls-back.md). It also saves time only where nobody waits |
+| The registry announces a close, and holds it until areas have made theirs | The only way to save them all. But an early gate would then wait for seconds, and for its whole limit if an area is paused. `close` means now, and gate closure must not wait for stragglers. Not built |
+| **None that can't come much sooner than the full one** | Chosen |
+| A cheaper one | Its profile is as flat: the proof 47%, packing 12%, a baseline of its own 13% and the outer bound 9% |
+
+- **The area's own last cost.** In 11 of the 40 public areas the coarse summary took over half as long as the full one, and in one with thin sets 1.6 times as long. Those 11 had 43% of the coarse time, and their full summaries take only 4% of that time more.
+  So such an area's full summary takes the coarse one's turn. It still gets a coarse one if it proves slower. Our first rule left the set-up out of the coarse cost only, and spared none in a drill.
+- **After the gate** no summary is saved, so no coarse one is made.
+- **In a calm cycle** a reading that came while an area queued brought a coarse summary of the whole day, before the area had seen that only a few periods were open.
+
+## A calm cycle's summary
+
+On public networks it is 27 to 32 ms an area, and a third of the areas' time in that cycle. After the plans' flows, no step has over a tenth of it.
+The sharper `miss` is under 1% of a full summary's profile.
