@@ -64,6 +64,12 @@ impl Effort {
         self.per_period() * self.cost_left() as u32
     }
 
+    /// The whole run's time at the last one's pace, unless it has already taken longer. Until some periods
+    /// are done, [`Self::time_left`] takes the set-up for their pace, and is several times too long.
+    pub fn at_least(&self) -> Duration {
+        (self.usual * cost(self.open) as u32).max(self.worked)
+    }
+
     fn cost_left(&self) -> usize {
         match self.left == self.open {
             true => cost(self.open),

@@ -123,9 +123,7 @@ impl<'a> Pace<'a> {
         if !self.is_late() {
             return false;
         }
-        // Its time so far counts too, since one hard period shows in no estimate.
-        let effort = *lock(&self.effort);
-        let takes = effort.time_left().max(effort.worked);
+        let takes = lock(&self.effort).at_least();
         let is_quick = (self.outlook.coarse_takes).is_some_and(|it| takes <= NEARLY_AS_QUICK * it);
         self.is_stopgap.store(is_quick, Relaxed);
         !is_quick

@@ -90,6 +90,7 @@ fn a_late_summary_that_is_nearly_as_quick_as_a_coarse_one_has_its_turn_until_it_
     (pace.outlook.allowed, pace.outlook.coarse_takes) = (Some(HOUR), Some(HOUR));
     assert!(pace.needs_coarse());
     pace.outlook.coarse_takes = Some(2 * HOUR);
+    lock(&pace.effort).worked = HOUR;
     assert!(!pace.needs_coarse());
     pace.await_turn().unwrap();
     assert!(!has_room(board, Urgency::Stopgap));
