@@ -69,8 +69,9 @@ If the gate may close at any moment, each area that goes without a coarse summar
 | **None that can't come much sooner than the full one** | Chosen |
 | A cheaper one | Its profile is as flat: the proof 47%, packing 12%, a baseline of its own 13% and the outer bound 9% |
 
-- **The area's own last cost.** In 11 of the 40 public areas the coarse summary took over half as long as the full one, and in one with thin sets 1.6 times as long. Those 11 had 43% of the coarse time, and their full summaries take only 4% of that time more.
-  So such an area's full summary takes the coarse one's turn. It still gets a coarse one if it proves slower. Our first rule left the set-up out of the coarse cost only, and spared none in a drill.
+- **The area's own last cost.** With the set-up in both, the full summary took at most 1.5 times as long as the coarse one in 7 of the 40 public areas. In one with thin sets it was the quicker. Those seven had a third of the coarse time, and their full summaries take no longer in sum.
+  So such an area's full summary takes the coarse one's turn. It still gets a coarse one if it proves slower.
+  **We first allowed twice as long.** That spared half of the coarse summaries in a drill of 48 public areas, but the median first summary came 0.7 to 2.1 s later than on 0.6.0, so an early gate would have found more on fallback.
 - **After the gate** no summary is saved, so no coarse one is made.
 - **In a calm cycle** a reading that came while an area queued brought a coarse summary of the whole day, before the area had seen that only a few periods were open.
 

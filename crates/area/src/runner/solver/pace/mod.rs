@@ -29,8 +29,9 @@ const OUTLIER: u32 = 3;
 const MOST_THREADS: usize = 8;
 /// A full summary with no more periods than this left to prove is too quick to need a coarse one.
 pub const SHORT_RUN: usize = 16;
-/// Nor is one worth making for a full summary that takes at most this many times as long. That then has its turn.
-const NEARLY_AS_QUICK: u32 = 2;
+/// Nor is one worth making for a full summary that takes at most this many times as long, set-up included. That then has
+/// its turn. At twice, a storm's other first summaries came later: see `journal/a-storms-summaries.md`.
+const NEARLY_AS_QUICK: f64 = 1.5;
 
 thread_local! {
     /// A summary's threads end with it, and that gives up their places.
@@ -124,7 +125,8 @@ impl<'a> Pace<'a> {
             return false;
         }
         let takes = lock(&self.effort).at_least();
-        let is_quick = (self.outlook.coarse_takes).is_some_and(|it| takes <= NEARLY_AS_QUICK * it);
+        let is_quick =
+            (self.outlook.coarse_takes).is_some_and(|it| takes <= it.mul_f64(NEARLY_AS_QUICK));
         self.is_stopgap.store(is_quick, Relaxed);
         !is_quick
     }

@@ -89,7 +89,7 @@ fn a_late_summary_that_is_nearly_as_quick_as_a_coarse_one_has_its_turn_until_it_
     let mut pace = pace(board, 3 * HOUR);
     (pace.outlook.allowed, pace.outlook.coarse_takes) = (Some(HOUR), Some(HOUR));
     assert!(pace.needs_coarse());
-    pace.outlook.coarse_takes = Some(2 * HOUR);
+    pace.outlook.coarse_takes = Some(3 * HOUR);
     lock(&pace.effort).worked = HOUR;
     assert!(!pace.needs_coarse());
     pace.await_turn().unwrap();
