@@ -69,7 +69,7 @@ If the gate may close at any moment, each area that goes without a coarse summar
 | **None that can't come much sooner than the full one** | Chosen |
 | A cheaper one | Its profile is as flat: the proof 47%, packing 12%, a baseline of its own 13% and the outer bound 9% |
 
-- **The area's own last cost.** With the set-up in both, the full summary took at most 1.5 times as long as the coarse one in 7 of the 40 public areas. In one with thin sets it was the quicker. Those seven had a third of the coarse time, and their full summaries take no longer in sum.
+- **The area's own last cost.** With the set-up in both, the full summary took at most 1.5 times as long as the coarse one in 3 of the 40 public areas. In one with thin sets it was the quicker, and that one had a quarter of all the coarse time.
   So such an area's full summary takes the coarse one's turn. It still gets a coarse one if it proves slower.
   **We first allowed twice as long.** That spared half of the coarse summaries in a drill of 48 public areas, but the median first summary came 0.7 to 2.1 s later than on 0.6.0, so an early gate would have found more on fallback.
 - **After the gate** no summary is saved, so no coarse one is made.
