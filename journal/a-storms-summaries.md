@@ -66,14 +66,27 @@ If the gate may close at any moment, each area that goes without a coarse summar
 | --- | --- |
 | None while the clock says that the gate is far, or because the last gates waited | That is [the old bug](bugs/early-gate-falls-back.md). It also saves time only where nobody waits |
 | The registry announces a close, and holds it until areas have made theirs | The only way to save them all. But an early gate would then wait for seconds, and for its whole limit if an area is paused. `close` means now, and gate closure must not wait for stragglers. Not built |
-| **None that can't come much sooner than the full one** | Chosen |
+| **None that can't come sooner than the full one** | Chosen |
 | A cheaper one | Its profile is as flat: the proof 47%, packing 12%, a baseline of its own 13% and the outer bound 9% |
 
-- **The area's own last cost.** With the set-up in both, the full summary took at most 1.5 times as long as the coarse one in 3 of the 40 public areas. In one with thin sets it was the quicker, and that one had a quarter of all the coarse time.
-  So such an area's full summary takes the coarse one's turn. It still gets a coarse one if it proves slower.
-  **We first allowed twice as long.** That spared half of the coarse summaries in a drill of 48 public areas, but the median first summary came 0.7 to 2.1 s later than on 0.6.0, so an early gate would have found more on fallback.
+- **The area's own last cost.** In one of the 40 public areas, whose sets are thin, the full summary was the quicker. That one had a quarter of all the coarse time.
+  Such an area's full summary now takes the coarse one's turn. It still gets a coarse one if it proves slower.
+  **We first allowed it twice as long, and then 1.5 times.** In drills of 48 public areas those spared a half and a third of the coarse summaries. But the median first summary came 0.7 to 2.1 s and 0.5 to 0.8 s later than on 0.6.0.
+  The machine was too busy to say how much of that was the rule's. An early gate might have found more on fallback, so neither stayed.
 - **After the gate** no summary is saved, so no coarse one is made.
 - **In a calm cycle** a reading that came while an area queued brought a coarse summary of the whole day, before the area had seen that only a few periods were open.
+
+With the rule at 1.5, `stragglers.py --areas 32 --only heavy-tails` put one area on fallback at 5 s in all four runs, old and new. At 2 s it was 12 and 20 before, and 21 and 15 after.
+
+## A whole drill
+
+This is `cycles.py` on the first 48 public areas, once each, against `3848b717`. The new build spared 3 of 43 coarse summaries, and also had the cheaper idling of the same release.
+
+| | areas' CPU s, before | after | the least area's sets | median `error_mva` |
+| --- | --- | --- | --- | --- |
+| First storm | 40.4 | 29.8 | 1.0000 | 1% more |
+| Second storm | 52.3 | 36.5 | 1.0000 | 4% more |
+| Calm | 5.1 | 3.7 | 0.9999 | 4% more |
 
 ## A calm cycle's summary
 

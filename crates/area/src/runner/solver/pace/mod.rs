@@ -29,9 +29,6 @@ const OUTLIER: u32 = 3;
 const MOST_THREADS: usize = 8;
 /// A full summary with no more periods than this left to prove is too quick to need a coarse one.
 pub const SHORT_RUN: usize = 16;
-/// Nor is one worth making for a full summary that takes at most this many times as long, set-up included. That then has
-/// its turn. At twice, a storm's other first summaries came later: see `journal/a-storms-summaries.md`.
-const NEARLY_AS_QUICK: f64 = 1.5;
 
 thread_local! {
     /// A summary's threads end with it, and that gives up their places.
@@ -119,14 +116,14 @@ impl<'a> Pace<'a> {
         left > SHORT_RUN && self.outlook.allowed.is_some_and(is_too_slow)
     }
 
-    /// Whether it is late, and a coarse summary would come much sooner.
+    /// Whether it is late, and a coarse summary would come sooner. If none would, the full one has its turn.
+    /// Sparing more of them delays a storm's other first summaries: see `journal/a-storms-summaries.md`.
     pub fn needs_coarse(&self) -> bool {
         if !self.is_late() {
             return false;
         }
         let takes = lock(&self.effort).at_least();
-        let is_quick =
-            (self.outlook.coarse_takes).is_some_and(|it| takes <= it.mul_f64(NEARLY_AS_QUICK));
+        let is_quick = (self.outlook.coarse_takes).is_some_and(|it| takes <= it);
         self.is_stopgap.store(is_quick, Relaxed);
         !is_quick
     }

@@ -84,12 +84,12 @@ fn a_summary_is_late_by_the_work_ahead_of_it() {
 }
 
 #[test]
-fn a_late_summary_that_is_nearly_as_quick_as_a_coarse_one_has_its_turn_until_it_proves_slower() {
+fn a_late_summary_that_is_as_quick_as_a_coarse_one_has_its_turn_until_it_proves_slower() {
     let board = board(1);
     let mut pace = pace(board, 3 * HOUR);
     (pace.outlook.allowed, pace.outlook.coarse_takes) = (Some(HOUR), Some(HOUR));
     assert!(pace.needs_coarse());
-    pace.outlook.coarse_takes = Some(3 * HOUR);
+    pace.outlook.coarse_takes = Some(4 * HOUR);
     lock(&pace.effort).worked = HOUR;
     assert!(!pace.needs_coarse());
     pace.await_turn().unwrap();
