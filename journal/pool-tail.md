@@ -30,7 +30,7 @@ Our wrong guess was that an area waits for its standby before it computes. It do
 | Idle, with two readers of events, ms a second for each area | 1.04, 1.19 | 0.63, 0.67 |
 | The last answer to a storm's forecasts, s | 0.7 to 1.6 | 0.8 to 1.2 |
 
-The three changes were measured together. **The slow delivery doesn't show at this size,** since steering grew with the square of the pool. So only a national run can show that it has gone.
+The three changes were measured together. **The slow delivery doesn't show at this size,** since steering grew with the square of the pool. On the next national day the pool answered its forecasts in 3.6 to 4.8 s, where 0.6.0 took 11.7 s, and no area said that its machine had hung. That run had the areas' own changes too.
 
 ## Even by itself
 
@@ -72,6 +72,9 @@ Each ran once. The cores allow 14.2 s, and the last row shows the noise. The slo
 
 At first only the count said whether a machine was idle. On 36 public networks, the planner left one machine with three dear areas. It had nine after the next storm, and four after the one after that. So its work must now end before the giver's too. That run wasn't repeated.
 
+**It is off by default.** On the next national day it moved 555 areas. In the first cycle 108 of 114 successors inherited the coarse summary, but in later ones only 35 of 441. Most of the others made it again, and had none for about 2 s. The machines were evenly loaded there anyway.
+The later cycles have outputs in force, which the storm changes, so the successor's charges may differ. We didn't find out, and our small runs don't show it.
+
 Nothing moves within a minute of a gate that keeps to the clock, or for an area that makes no coarse summary.
 
 ## A takeover keeps the summary
@@ -98,4 +101,4 @@ That fits readings that came late from the benchmark's one Python process, and n
 
 - A successor that has inherited a full summary proves the next cycle's from nothing. The active copy could ship [its notes](proofs-after-a-restart.md), but only the build that wrote them may believe them.
 - Each proof crosses to the standby in the middle of the storm. To send it later would leave a takeover without it.
-- Only 2 successors in the national day logged that they had inherited a summary, after 71 handovers and a power cut. In `bench/pool.py`, 38 of 38 did, and a trial's dates made no difference. The handovers fell in the cycle that had no readings, and we didn't reproduce that.
+- On both national days few successors inherited a summary after the first cycle, where in `bench/pool.py` 38 of 38 did. A takeover there may therefore still withdraw the summary that its claim has kept.

@@ -26,6 +26,11 @@ pub struct Settings {
     /// Whether areas move by themselves to keep the work even. It is written only if it is off.
     #[serde(skip_serializing_if = "Clone::clone")]
     pub balance: bool,
+    /// Whether idle machines take areas in a storm. With one machine at 60%, that took a quarter off it. It is off
+    /// since, on the national day, most successors didn't keep the coarse summary. Turn it on where machines' speeds
+    /// come and go, and no gate closes early. See `journal/pool-tail.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub help_in_storms: bool,
     /// By name, the `HOST:PORT` at which the others reach each.
     pub machines: BTreeMap<String, String>,
 }
@@ -37,6 +42,7 @@ impl Default for Settings {
             metrics: None,
             replace_after_s: 300,
             balance: true,
+            help_in_storms: false,
             machines: BTreeMap::new(),
         }
     }

@@ -1,7 +1,7 @@
-"""docs/pool.md: in a storm an idle machine takes areas whose standbys it has, and a handover keeps the summary.
+"""docs/pool.md: with `help_in_storms`, an idle machine takes areas whose standbys it has, and a handover keeps the summary.
 
 Only one machine's areas get a forecast, and it has one core. Some must get their full summaries on the other, and
-none may be without a summary once it has had a coarse one. The control's pool has `balance = false`, so none may move.
+none may be without a summary once it has had a coarse one. The control lacks `help_in_storms`, so none may move.
 """
 
 import os
@@ -41,7 +41,9 @@ def check():
         pool.dated(pool.fleet / "areas" / it / "profiles.csv"), 0.9
     )
     pool.post(pool.pack({it: {"profiles.csv": weather(it)} for it in stormed}))
-    pool.list_machines("m1", "m2", head="balance = false" * CONTROL)
+    pool.list_machines(
+        "m1", "m2", head="balance = false\n" + "help_in_storms = true" * (not CONTROL)
+    )
     had_coarse, lost = set(), set()
 
     def has_ended():

@@ -262,7 +262,7 @@ impl Machine {
 
     fn plan_relief(&self, memories: &mut BTreeMap<String, Memory>) -> Vec<(String, Step)> {
         let view = self.view();
-        if !self.peers.settings.borrow().balance {
+        if !self.peers.settings.borrow().help_in_storms {
             return Vec::new();
         }
         let is_leaving = |it: &Memory| it.step == Some(Step::Relieve);
