@@ -47,8 +47,8 @@ class Machine:
             if since <= (a["at"] + b["at"]) / 2 < until
         ]
 
-    def cpu_s(self, since: float, until: float) -> float:
-        return float(sum(it["computing"] for _, it in self.steps(since, until))) / TICKS_PER_S
+    def cpu_s(self, since: float, until: float, on: str = "computing") -> float:
+        return float(sum(it[on] for _, it in self.steps(since, until))) / TICKS_PER_S
 
 
 @dataclass
@@ -154,9 +154,10 @@ def print_cycle(machines: list[Machine], cycle: int, found: list[Phase]) -> None
         print(f"or {sum(work.values()) / rate:.1f} s if shared evenly. The last machines:")
         for it in sorted(ran, key=lambda it: -phase.ends[it.name])[:3]:
             took = phase.ends[it.name] - phase.began
+            stolen = it.cpu_s(phase.began, phase.ends[it.name], "stolen") / it.cores / took
             print(
                 f"- {it.name}: {took:.1f} s, {used[it.name] / it.cores / took:.0%} busy, "
-                f"{usual_s / it.summary_s:.2f} of the usual speed, "
+                f"{stolen:.0%} stolen, {usual_s / it.summary_s:.2f} of the usual speed, "
                 f"{work[it.name] / np.median(list(work.values())):.2f} of the usual work"
             )
 
