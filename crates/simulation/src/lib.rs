@@ -27,7 +27,7 @@ use rand::Rng;
 
 pub use plant::{
     Withheld, simulate_documents, simulate_hung, simulate_lack, simulate_moves, simulate_pair,
-    simulate_plant, simulate_rough, simulate_stale_return,
+    simulate_plant, simulate_rough, simulate_stale_return, simulate_stranded_document,
 };
 pub use verdict::Verdict;
 pub use world::{Limp, Loss, World};

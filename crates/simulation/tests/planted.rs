@@ -6,6 +6,7 @@ use std::time::Duration;
 use flexgate_simulation::{
     Loss, Verdict, Withheld, World, simulate, simulate_deliveries, simulate_documents,
     simulate_lack, simulate_moves, simulate_pieces, simulate_stale_return,
+    simulate_stranded_document,
 };
 use objects::Condition;
 use planted::Bug;
@@ -153,6 +154,20 @@ fn a_claim_by_a_replaced_standby_is_caught() {
         planted::plant(None);
         let is_caught = failures.iter().any(|it| it.contains(" got 200"));
         assert!(is_caught, "seed {seed} misses it: {failures:?}");
+    });
+}
+
+/// Every seed must catch it, and none may fail without it.
+#[test]
+fn a_copy_that_leaves_with_a_document_of_its_own_is_caught() {
+    SEEDS.into_par_iter().for_each(|seed| {
+        let verdict = simulate_stranded_document(seed);
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
+        planted::plant(Some(Bug::LeavesUnasked));
+        let failures = simulate_stranded_document(seed).failures;
+        planted::plant(None);
+        let is_lost = |it: &String| it.contains(" got 202, and is on 0 disks");
+        assert!(failures.iter().any(is_lost), "seed {seed}: {failures:?}");
     });
 }
 

@@ -11,7 +11,6 @@ from harness import CONTROL, calls, main, records
 from harness.formats import scaled_profiles
 from harness.pool import Pool
 
-
 # No period may begin meanwhile, since the harness's meters read what no forecast says.
 Pool.PERIODS_AHEAD = 2
 

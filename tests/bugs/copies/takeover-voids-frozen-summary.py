@@ -10,7 +10,6 @@ from harness import CONTROL, main, records, until
 from harness.formats import scaled_profiles
 from harness.pool import Pool
 
-
 # No period may begin meanwhile, since the harness's meters read what no forecast says.
 Pool.PERIODS_AHEAD = 2
 

@@ -26,7 +26,9 @@ use rand::Rng;
 pub use deliveries::simulate_documents;
 use feeder::{Feeder, start_of};
 pub use host::Host;
-pub use moves::{Withheld, simulate_lack, simulate_moves, simulate_stale_return};
+pub use moves::{
+    Withheld, simulate_lack, simulate_moves, simulate_stale_return, simulate_stranded_document,
+};
 
 use crate::world::{AREAS, replica_name};
 use crate::{Loss, Verdict, World};

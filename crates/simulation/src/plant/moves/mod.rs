@@ -49,17 +49,26 @@ struct Moves {
 
 /// Also gives how many copies were removed, and how many documents got 200.
 pub fn simulate_moves(seed: u64) -> (Verdict, [usize; 2]) {
-    play(seed, ROUNDS, [None; 3])
+    play(seed, ROUNDS, |it| {
+        it.play_ambush([None; 3]);
+        it.strand_document();
+    })
 }
 
-/// Only that run's ambush, such that the replaced standby always returns without a document that got 200.
+/// Only that run's last part, in which a replaced standby alone has a document.
+pub fn simulate_stranded_document(seed: u64) -> Verdict {
+    play(seed, 0, Moves::strand_document).0
+}
+
+/// Only its ambush, such that the replaced standby always returns without a document that got 200.
 /// If its own last documents were of both files, their higher revisions would stand in for that one.
 pub fn simulate_stale_return(seed: u64) -> Verdict {
     let [missed, other] = [[LIST, METER], [METER, LIST]][seed as usize % 2];
-    play(seed, 0, [None, Some(missed), Some(other)]).0
+    let files = [None, Some(missed), Some(other)];
+    play(seed, 0, |it| it.play_ambush(files)).0
 }
 
-fn play(seed: u64, rounds: usize, ambush: [Option<&str>; 3]) -> (Verdict, [usize; 2]) {
+fn play(seed: u64, rounds: usize, ambush: impl FnOnce(&mut Moves)) -> (Verdict, [usize; 2]) {
     let folder = tempfile::tempdir().expect("there is a folder for temporary files");
     let mut own = match Moves::begin(seed, folder.path(), false) {
         Ok(own) => own,
@@ -74,7 +83,7 @@ fn play(seed: u64, rounds: usize, ambush: [Option<&str>; 3]) -> (Verdict, [usize
         .filter(|it| it.code == 200)
         .count();
     let counts = [own.removed, accepted];
-    own.play_ambush(ambush);
+    ambush(&mut own);
     own.check_takeover();
     (own.run.finish().0, counts)
 }
@@ -407,8 +416,29 @@ impl Moves {
             (0..4).for_each(|_| self.send_to(copy, file));
             self.watch(PROMISED);
         }
-        (self.run.world).kill(COPIES[active], Loss::Unsynced);
-        (self.run.world).kill(COPIES[new], Loss::Unsynced);
+        self.return_without([active, new]);
+    }
+
+    /// The same with a sound new machine. In the ambush, a copy that left too readily would be the new one,
+    /// which holds nothing, and the old standby would never be replaced.
+    fn strand_document(&mut self) {
+        self.settle();
+        let (Some(active), &[one, other]) = (self.active(), &self.present()[..]) else {
+            return;
+        };
+        let (old, new) = (one + other - active, 3 - one - other);
+        self.run.world.set_cut(COPIES[old], true);
+        self.send_to(old, None);
+        self.choose_standby(new);
+        self.watch(TAKEOVER);
+        self.return_without([active, new]);
+    }
+
+    /// The cut ends just as those copies go down.
+    fn return_without(&mut self, named: [usize; 2]) {
+        for copy in named {
+            self.run.world.kill(COPIES[copy], Loss::Unsynced);
+        }
         self.run.heal();
         self.watch(2 * TAKEOVER);
     }
