@@ -43,6 +43,8 @@ The first machine at work plans, by the same code as `pool balance`, and gives o
 | **Count cores, less the host's share** | It costs nothing. A slow core already shows in its areas' processor time, so its speed cancels out |
 | Spread the standbys too | Each would copy an archive, for a gain only after a loss. `pool balance` still does |
 
+At first it also moved areas to machines that had no copy, which [a full disk made harmful](bugs/full-machine-starves-standbys.md). Now it only hands over.
+
 A move costs a cold summary in the next cycle, since the successor inherits the summary and not the search's state. So moves must gain 2 s and 8%. In the seeded test, costs that change by up to half from storm to storm move nothing.
 
 One of three machines came back after its areas had been taken over. Twenty seconds later they ran 19, 23 and 18 areas, and a storm took 19.1 s. Before, they stayed at 25, 35 and 0, and it took 24.9 s.
@@ -91,6 +93,14 @@ Only a claim with no token gets that, so a copy's own restart still makes its su
 Our first try asked that the standby "was last", which is true only of the copy that wrote the record. It kept nothing.
 
 With a machine killed at the gate, 3 of 3 areas without news were on fallback before, and none is now. One that was sent a forecast meanwhile still is.
+
+## A planted fault went uncaught
+
+After these changes, none of the eight seeds caught `LeavesUnasked`, by which a copy is removed though it alone has a document. We suspected that the product now hid the loss. It didn't: with later, unrelated commits, one of four seeds caught it again.
+
+The simulation's ambush seemed to cover that case, and couldn't. Its new machine has a full disk at first, so it stays unnamed for over 2 s, and the fault removes that empty copy. The old standby is then never replaced. So only the random rounds caught the fault, by luck, and any change of timing drew them anew.
+
+Each run now ends with a standby that takes a document while it is cut off, is replaced by a sound machine, and returns while the named copies are down. Alone, that must catch the fault on all of 20 seeds, and be clean without it.
 
 ## Withdrawals without news
 

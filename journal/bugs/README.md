@@ -201,6 +201,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [fresh-list-taken-for-restore](fresh-list-taken-for-restore.md) | 1 | fixed |
 | [full-disk-locks-out-successor](full-disk-locks-out-successor.md) | 1 | fixed |
 | [full-disk-log-crashes-area](full-disk-log-crashes-area.md) | 1 | fixed |
+| [full-machine-starves-standbys](full-machine-starves-standbys.md) | 1 | fixed |
 | [future-charge-while-down](future-charge-while-down.md) | 1 | fixed |
 | [gate-starved-by-small-calls](gate-starved-by-small-calls.md) | 1 | fixed |
 | [gate-waits-for-object-store](gate-waits-for-object-store.md) | 1 | fixed |
@@ -262,6 +263,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [last-drain-leaves-archive-behind](last-drain-leaves-archive-behind.md) | 1 | fixed |
 | [lasting-leap-never-goes-back](lasting-leap-never-goes-back.md) | 1 | fixed |
 | [late-amendment-drops-ramps](late-amendment-drops-ramps.md) | 1 | fixed |
+| [late-claim-keeps-outdated-summary](late-claim-keeps-outdated-summary.md) | 1 | fixed |
 | [late-clock-of-two-stops-all](late-clock-of-two-stops-all.md) | 1 | fixed |
 | [late-dated-mean-pays-wrong-period](late-dated-mean-pays-wrong-period.md) | 1 | fixed |
 | [late-delivery-skips-cycle](late-delivery-skips-cycle.md) | 1 | fixed |
@@ -1237,6 +1239,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [alarm-ignores-filled-gap](alarm-ignores-filled-gap.md) | 3 | fixed |
 | [allowed-delay-skips-cycle](allowed-delay-skips-cycle.md) | 3 | fixed |
 | [api-cannot-renumber-switching](api-cannot-renumber-switching.md) | 3 | fixed |
+| [area-moves-to-drained-machine](area-moves-to-drained-machine.md) | 3 | fixed |
 | [audit-takes-twice-its-days](audit-takes-twice-its-days.md) | 3 | fixed |
 | [autumn-hour-stops-meter](autumn-hour-stops-meter.md) | 3 | fixed |
 | [backlog-keeps-new-proofs-from-store](backlog-keeps-new-proofs-from-store.md) | 3 | fixed |
@@ -1482,6 +1485,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [successor-waits-for-unchanged-list](successor-waits-for-unchanged-list.md) | 3 | fixed |
 | [survivor-stops-restored](survivor-stops-restored.md) | 3 | fixed |
 | [takeover-moves-last-digit](takeover-moves-last-digit.md) | 3 | fixed |
+| [takeover-voids-frozen-coarse-summary](takeover-voids-frozen-coarse-summary.md) | 3 | fixed |
 | [takeover-voids-frozen-summary](takeover-voids-frozen-summary.md) | 3 | fixed |
 | [tar-litter-costs-area](tar-litter-costs-area.md) | 3 | fixed |
 | [tight-play-gets-only-coarse](tight-play-gets-only-coarse.md) | 3 | fixed |

@@ -31,7 +31,7 @@ pub async fn claim(
     disk: &Arc<dyn Disk>,
     site: &Arc<impl Site>,
 ) -> Result<(Session, bool), Error> {
-    let mut has_waited = false;
+    let (mut has_waited, mut has_asked_to_keep) = (false, false);
     loop {
         let view = persist(|| client.view(area)).await?;
         site.hear_inputs(&view.inputs);
@@ -47,6 +47,8 @@ pub async fn claim(
                         keeps: site.keeps(succeeds.is_empty()).await,
                         succeeds,
                     };
+                    // An earlier claim may arrive late, and be the one that counts.
+                    has_asked_to_keep |= claim.keeps.is_some();
                     let outcome = tokio::select! {
                         biased;
                         outcome = persist(|| client.claim(&claim)) => outcome,
@@ -65,7 +67,7 @@ pub async fn claim(
                                     outcome => outcome?,
                                 };
                             site.take_over(session.incarnation(), token).await;
-                            return Ok((session, claim.keeps.is_some() && first > known));
+                            return Ok((session, has_asked_to_keep && first > known));
                         }
                     }
                 }

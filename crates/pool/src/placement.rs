@@ -178,12 +178,12 @@ impl Layout {
         loads
     }
 
-    /// Each step takes one area to the least loaded machine, by a handover alone where that will do.
+    /// Each step takes one area to the least loaded machine that `takes` one, by a handover alone where that will do.
     fn even_out(
         &mut self,
         scales: &Scales,
         movable: &BTreeSet<&str>,
-        takes: impl Fn(&str) -> bool,
+        takes: impl Fn(&str, &Pair) -> bool,
     ) {
         let loads = self.loads(scales);
         let work = loads
@@ -196,12 +196,12 @@ impl Layout {
         }
         loop {
             let loads = self.loads(scales);
-            let takers = loads.iter().filter(|it| takes(it.0));
-            let Some((&to, &least)) = takers.min_by(|a, b| a.1.total_cmp(b.1)) else {
-                return;
-            };
-            let merit = |(area, (active, standby)): (&String, &Pair)| {
-                let load = *loads.get(&**active).filter(|_| movable.contains(&**area))?;
+            let mut takers = Vec::from_iter(loads.iter().map(|it| (*it.0, *it.1)));
+            takers.sort_by(|a, b| a.1.total_cmp(&b.1));
+            let merit = |(to, least): (&str, f64), (area, pair): (&String, &Pair)| {
+                let (active, standby) = pair;
+                let may_go = movable.contains(&**area) && takes(to, pair);
+                let load = *loads.get(&**active).filter(|_| may_go)?;
                 let work = scales.work[&**area];
                 let (left, joined) = (
                     load - work / scales.speeds[&**active],
@@ -214,9 +214,12 @@ impl Layout {
                 let merit = ((fits, fits && is_near), [load, size, is_near.into()]);
                 (load > even && joined < load * (1.0 - SMALL)).then(|| (merit, area.clone()))
             };
-            let all = self.0.iter().filter_map(merit);
-            let Some((_, area)) = all.reduce(|best, it| if it.0 > best.0 { it } else { best })
-            else {
+            let best_for = |taker| {
+                let all = self.0.iter().filter_map(|it| merit(taker, it));
+                all.reduce(|best, it| if it.0 > best.0 { it } else { best })
+            };
+            let step = |taker| Some((taker, best_for(taker)?.1));
+            let Some(((to, _), area)) = takers.into_iter().find_map(step) else {
                 return;
             };
             let (active, standby) = self.0.get_mut(&area).expect("it was found there");
@@ -265,7 +268,8 @@ pub fn balance_by_count(view: &View) -> BTreeMap<String, Pair> {
     balance_by(view, &Scales::equal(view))
 }
 
-/// The moves that a pool makes by itself. No standby moves but with its area, since that would copy an archive.
+/// The moves that a pool makes by itself. They are only handovers: while a new copy is filled, which may
+/// never end, the standby is sent nothing.
 pub(crate) fn worthwhile_moves(view: &View) -> BTreeMap<String, Pair> {
     let (scales, before) = (Scales::of(view), Layout::of(view));
     let mut movable = view.areas();
@@ -273,8 +277,9 @@ pub(crate) fn worthwhile_moves(view: &View) -> BTreeMap<String, Pair> {
         view.has_standby(area) && view.running(area).is_some_and(|it| !it.1.is_summarising)
     });
     let mut after = before.clone();
-    after.even_out(&scales, &movable, |it| {
-        !view.machines[it].report.was_relieved
+    after.even_out(&scales, &movable, |to, pair| {
+        let report = &view.machines[to].report;
+        pair.1.as_deref() == Some(to) && !report.was_relieved && report.trouble.is_none()
     });
     let [was, will_be] =
         [&before, &after].map(|it| it.loads(&scales).into_values().fold(0.0, f64::max));
@@ -288,7 +293,7 @@ fn balance_by(view: &View, scales: &Scales) -> BTreeMap<String, Pair> {
     let mut movable = view.areas();
     movable.retain(|it| view.running(it).is_some_and(|it| it.1.homes.is_some()));
     let mut after = before.clone();
-    after.even_out(scales, &movable, |_| true);
+    after.even_out(scales, &movable, |_, _| true);
     after.spread_standbys(&machines, &movable);
     after.0.retain(|area, pair| before.0[area] != *pair);
     after.0
@@ -430,10 +435,7 @@ pub(crate) mod tests {
             let moves = worthwhile_moves(&unmeasured(&cores, &costs, &layout));
             let is_handover = |it: &(&String, &Pair)| layout.0[it.0].1.as_ref() == Some(&it.1.0);
             let handovers = moves.iter().filter(is_handover).count();
-            assert!(
-                10 * handovers >= 9 * moves.len(),
-                "{handovers} of {moves:?}"
-            );
+            assert_eq!(handovers, moves.len(), "{moves:?}");
             layout.0.extend(moves);
             let loads = storm_seconds(&unmeasured(&cores, &costs, &layout));
             let even = costs.iter().sum::<f64>() / cores.iter().sum::<f64>();
@@ -452,6 +454,13 @@ pub(crate) mod tests {
         (layout.0.values_mut()).for_each(|it| *it = ("m0".into(), Some("m1".into())));
         let moves = |cost| worthwhile_moves(&unmeasured(&[2.0; 2], &[cost; 12], &layout)).len();
         assert_eq!([moves(0.5), moves(1.0)], [0, 6]);
+    }
+
+    #[test]
+    fn only_a_person_moves_an_area_to_a_machine_that_is_not_its_standby() {
+        let view = unmeasured(&[1.0; 3], &[2.0; 12], &by_count(12, 2));
+        assert_eq!(worthwhile_moves(&view), BTreeMap::new());
+        assert_eq!(balance(&view).values().filter(|it| it.0 == "m2").count(), 4);
     }
 
     #[test]

@@ -415,7 +415,7 @@ impl Site for StationRunner {
         let sender = coarse.as_ref().map(|_| sender);
         let mut pass_on_coarse = std::pin::pin!(maybe_done(async {
             if let Some((coarse, proof)) = coarse.zip(made.await.ok()) {
-                self.leave_for_successor(case, &proof);
+                self.note_made(case, summary::Quality::Coarse, &proof);
                 _ = coarse.send(proof);
             }
         }));
@@ -433,7 +433,7 @@ impl Site for StationRunner {
         }
         proof
             .iter()
-            .for_each(|it| self.leave_for_successor(case, it));
+            .for_each(|it| self.note_made(case, summary::Quality::Full, it));
         // Which readings are covered has changed with it.
         self.changes.send_replace(());
         proof
@@ -449,7 +449,10 @@ impl Site for StationRunner {
                 if saved.quality == summary::Quality::Full && self.solver.note_full_saved() {
                     self.changes.send_replace(());
                 }
-                self.pair.iter().for_each(|it| it.proofs.send_replace(()));
+                if let Some(pair) = &self.pair {
+                    self.leave_for_successor(pair, saved.quality);
+                    pair.proofs.send_replace(());
+                }
                 (Some(saved), None)
             }
             Progress::Uncertified(cause) => (None, Some(cause)),

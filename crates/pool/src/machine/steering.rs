@@ -318,14 +318,28 @@ impl Machine {
             _ => http::post(routes::HAND_OVER, ()),
         };
         let ask = async { http::read(self.send(area, request).await?).await.map(drop) };
-        let Step::Standby(machine) = step else {
-            return ask.await;
-        };
-        // The area ships to no other copy while it fills one, and gives that up when this call ends.
-        tokio::select! {
-            outcome = ask => outcome,
-            () = self.loses_copy(machine, area) => bail!("its copy there has gone"),
+        // The area gives a step up when this call ends.
+        match step {
+            // It ships to no other copy while it fills one.
+            Step::Standby(machine) => tokio::select! {
+                outcome = ask => outcome,
+                () = self.loses_copy(machine, area) => bail!("its copy there has gone"),
+            },
+            // A handover may wait long for a gate.
+            _ => tokio::select! {
+                biased;
+                () = self.heir_is_drained(area) => bail!("its standby's machine is drained"),
+                outcome = ask => outcome,
+            },
         }
+    }
+
+    async fn heir_is_drained(&self, area: &str) {
+        let homes = self.view().homes(area).cloned();
+        let heir = homes.as_ref().and_then(|it| it.partner_of(&self.name));
+        let is_drained =
+            |view: &View| heir.is_some_and(|it| view.orders.of_machine(it) != Duty::Work);
+        _ = self.peers.view.subscribe().wait_for(is_drained).await;
     }
 
     async fn loses_copy(&self, machine: &str, area: &str) {

@@ -158,6 +158,12 @@ async fn pass(
         let is_current =
             |it: &_| matches!(&view.status.basis, Basis::Summary { digest, .. } if digest == it);
         let keeps = ours.proved.filter(is_current);
+        // It comes on record a moment after the registry has saved it.
+        let is_on_record = keeps.is_some() || !has_summary || view.status.basis.reason().is_some();
+        ensure!(
+            is_on_record || waited >= PRESSING_AFTER,
+            "this machine's copy has only just saved its summary"
+        );
         ensure!(
             keeps.is_none() || keeps == theirs.proved || is_outrun,
             "the standby has yet to get the proof"

@@ -11,7 +11,7 @@ use station::inputs::AGEING;
 use station::record::{Model, Proved};
 use station::search::Case;
 use station::state::{Event, State};
-use summary::{Digest, Summary};
+use summary::{Digest, Quality, Summary};
 
 use super::Pair;
 use crate::runner::{StationRunner, lock};
@@ -25,15 +25,25 @@ impl Pair {
 }
 
 impl StationRunner {
-    pub(in crate::runner) fn leave_for_successor(&self, case: &Case, proof: &Proof) {
-        if self.pair.is_some() {
-            self.post.send(Event::Proved(Arc::new(Proved {
+    pub(in crate::runner) fn note_made(&self, case: &Case, quality: Quality, proof: &Proof) {
+        if let Some(pair) = &self.pair {
+            let proved = Proved {
                 digest: Digest::of(&proof.summary),
                 summary: proof.summary.clone().into(),
                 study: case.study(),
                 conditions: (*case.conditions).clone(),
                 spreads: case.conditions.spreads.clone(),
-            })));
+            };
+            let unsaved = &mut *lock(&pair.unsaved);
+            unsaved.retain(|it| it.0 != quality);
+            unsaved.push((quality, proved));
+        }
+    }
+
+    /// Only once it is saved: one that ends after the gate never is, and the frozen one must stay on record.
+    pub(in crate::runner) fn leave_for_successor(&self, pair: &Pair, quality: Quality) {
+        for (_, proved) in lock(&pair.unsaved).extract_if(.., |it| it.0 == quality) {
+            self.post.send(Event::Proved(Arc::new(proved)));
         }
     }
 

@@ -75,6 +75,8 @@ pub struct Pair {
     given: Mutex<Option<(Instant, Vec<u64>)>>,
     /// The summary that it then left to this one.
     pub keeps: Mutex<Option<Digest>>,
+    /// The last summary of each quality that this copy has made, until the registry has saved it.
+    unsaved: Mutex<Vec<(summary::Quality, station::record::Proved)>>,
     /// Whether the other copy didn't answer when this one last conferred, and had sent it the record of the last incarnation.
     is_heir: AtomicBool,
     /// The writer of the other copy's record, when this one last conferred with it.
@@ -143,6 +145,7 @@ impl Pair {
             defers_until: Instant::now().into(),
             given: Mutex::default(),
             keeps: Mutex::default(),
+            unsaved: Mutex::default(),
             is_heir: false.into(),
             others_writer: 0.into(),
             gave_way_at: Mutex::default(),
@@ -255,6 +258,7 @@ impl Pair {
         (self.place.as_ref()).inspect(|it| it.take_over(self.first_partner(), now));
         self.role.send_replace(Role::Active { incarnation, token });
         lock(&self.keeps).take();
+        lock(&self.unsaved).clear();
     }
 
     /// Takes the `entries` that have led to `record`. It waits for nothing.

@@ -266,6 +266,7 @@ impl Rig {
         let (station, now) = (&self.station, setting(0));
         let case = station.input(&now).await.study.unwrap().day;
         let proof = station.summarise(&case, None).await.unwrap();
+        (station.pair.iter()).for_each(|it| station.leave_for_successor(it, Quality::Full));
         let summary = summary::Summary::decode(&proof.summary).unwrap();
         let setpoints = dispatcher::complete(&summary, &[[p_mw, 0.0]; 2]).unwrap();
         let basis = Basis::Summary {

@@ -322,6 +322,28 @@ async fn a_successor_keeps_a_summary_only_for_the_same_input() {
 }
 
 #[tokio::test]
+async fn a_summary_that_is_never_saved_leaves_the_saved_one_on_record() {
+    let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    let (saved, active) = (copies.active.pass(-2.0).await, &copies.active);
+    active.put("outages.csv", FARM_IS_OUT);
+    let input = active.station.input(&setting(0)).await;
+    let case = input.study.unwrap().day;
+    let late = active.station.summarise(&case, None).await.unwrap();
+    assert_ne!(saved.summary, late.summary);
+    let on_record = || active.station.step(|it| it.record()).proved.unwrap().digest;
+    assert_eq!(on_record(), Digest::of(&saved.summary));
+
+    let progress = agent::Progress::Saved(agent::Saved {
+        version: 2,
+        cycle: 1,
+        quality: Quality::Full,
+        at: jiff::Timestamp::UNIX_EPOCH,
+    });
+    active.station.progress(input.files, progress);
+    assert_eq!(on_record(), Digest::of(&late.summary));
+}
+
+#[tokio::test]
 async fn a_standby_keeps_a_lost_copys_summary_only_with_its_proof_and_its_input() {
     let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
     let (proof, standby) = (copies.active.pass(-2.0).await, &copies.standby);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anstream::println;
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
-use pool::{Duty, View};
+use pool::{Duty, Order, View};
 
 use super::{Pool, awaited};
 
@@ -46,6 +46,12 @@ impl Drain<'_> {
         let must_go = self.is_for_good && self.heir.is_none();
         if is_active || must_go && (copy.is_some() || homes.is_some()) {
             return wait("it has yet to move");
+        }
+        // Its machine may not have heard of the drain yet. An order for an area that is down may stand for good.
+        if matches!(view.orders.of_area(area), Order::Move { active, .. } if active == machine)
+            && view.running(area).is_some()
+        {
+            return wait("its move there has yet to be given up");
         }
         let Some(copy) = copy.filter(|_| self.heir.is_some()) else {
             return Stand::Done;
@@ -142,7 +148,7 @@ impl Pool {
 
 #[cfg(test)]
 mod tests {
-    use pool::{Copy, Order, Report, Sight};
+    use pool::{Copy, Report, Sight};
 
     use super::*;
 
