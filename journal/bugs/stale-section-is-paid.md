@@ -9,5 +9,5 @@ State: fixed. Rank 1.
 - **Elsewhere, by reading:** A cycle with no new reading gets an earlier period's figure. So does a new network, outage or rating after the reading. See also [section-counts-full-battery](section-counts-full-battery.md).
 - **Fix:** The sections rest on the same files and conditions as the summary, and no longer on when the meter was read. They are worked out whenever those change, and are declared before each summary is sent.
 - **Rejected:** Taking them from the summary's own day. The neighbour's summary isn't made again when a store behind its open tie is read, so its figure would be stale.
-- **Cost:** An area with ties declares its reading again whenever a section's load changes: once a cycle, and once for each forecast that moves it. A new reading alone no longer takes any power flow. An area that loses a section and falls back subtracts the newest figure from a reading that may be older. While its newest reading is refused, its sections stay as they were.
+- **Cost:** An area with ties declares its reading again whenever a section's load changes: once a cycle, and once for each forecast that moves it. A new reading alone no longer takes any power flow. It caused [lost-section-follows-new-forecast](lost-section-follows-new-forecast.md). While its newest reading is refused, its sections stay as they were.
 - **Test:** `tests/bugs/payments/stale-section-is-paid.py`, and `crates/area/src/runner/tests/sections.rs`.

@@ -44,7 +44,7 @@ impl Command {
                 );
                 Ok(())
             }
-            Self::Declare(declare, _, it) => {
+            Self::Declare(declare, _, it) | Self::DeclareV8(declare, _, it) => {
                 check_metering(it.earlier.len(), it.drift_mva).and(declare.fallback.check())
             }
             Self::DeclareV6(declare, _, it) => {

@@ -96,8 +96,7 @@ pub enum Command {
     DoubtStores,
     DeclareV6(Declare, bool, MeteringV6),
     NoteInputsV7(crate::NoteInputs),
-    /// With whether its base is the meter's own figure, sections and all.
-    Declare(Declare, bool, crate::Metering),
+    DeclareV8(Declare, bool, crate::Metering),
     AddReadings(crate::AddReadings),
     EnrolV8(Enrol, u64),
     PublishV7(Publish, Particulars),
@@ -130,6 +129,8 @@ pub enum Command {
     Sweep(crate::Sweep),
     /// An administrator's.
     SetFeeder(Switch),
+    /// With whether its base is the meter's own figure, sections and all.
+    Declare(Declare, bool, crate::Metering),
 }
 
 /// Opens cycle 1.

@@ -107,6 +107,30 @@ impl Ledger {
         })
     }
 
+    /// An area declares one reading again whenever its sections' loads change. What the meter held stays the same.
+    pub(crate) fn keeping_read_loads(
+        &mut self,
+        id: String,
+        declare: impl FnOnce(&mut Self) -> Outcome,
+    ) -> Outcome {
+        let is_whole = self.readings.get(&id).is_some_and(|it| it.is_whole);
+        let before = is_whole.then(|| self.as_read(&id).clone());
+        let reply = declare(self)?;
+        let now = &self.areas[&id].fallback;
+        match before.filter(|it| it.metered_at == now.metered_at && it.sections != now.sections) {
+            Some(first) => self.first_declared.insert(id, first),
+            None => self.first_declared.remove(&id),
+        };
+        Ok(reply)
+    }
+
+    /// The area's reading, with the sections' loads of its own time.
+    fn as_read(&self, area: &str) -> &Fallback {
+        let now = &self.areas[area].fallback;
+        let first = self.first_declared.get(area);
+        (first.filter(|it| it.metered_at == now.metered_at)).unwrap_or(now)
+    }
+
     /// Gives the declared reading the figure of a later delivery with the same date.
     pub(crate) fn correct_reading(&mut self, id: &str, figure: [f64; 2], step: &mut Step) {
         let is_whole = self.readings.get(id).is_some_and(|it| it.is_whole);
@@ -248,7 +272,9 @@ impl Ledger {
             self.fed_when_read(area, reading, tie) - reading.taken_out.get(id).unwrap_or(&0)
         });
         let gained = i32::from(tie.feeder == area) - held;
-        (gained != 0).then_some((gained, self.section_load(area, id)?))
+        // A lost section comes off as the meter held it, whatever it does now.
+        let lost = self.as_read(area).sections.get(id).filter(|_| gained < 0);
+        (gained != 0).then_some((gained, lost.copied().or(self.section_load(area, id))?))
     }
 
     pub(crate) fn section_load(&self, area: &str, id: &str) -> Option<[f64; 2]> {

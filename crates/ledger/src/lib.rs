@@ -143,6 +143,8 @@ pub struct Ledger {
     /// The areas whose certificates were all revoked after they were retired. Any newer one is a buyer's.
     keyless: BTreeSet<String>,
     gate_sections: accounts::GateSections,
+    /// By area, its reading as first declared, if that has come again with other sections' loads.
+    first_declared: BTreeMap<String, Fallback>,
 }
 
 impl Ledger {
@@ -198,7 +200,11 @@ impl Ledger {
             Command::Start(start) => self.start(start, false, step),
             Command::Claim(claim, is_unheard) => self.claim(claim, is_unheard, step),
             Command::CallRoll(found) => self.call_roll(found, step),
-            Command::Declare(declare, is_whole, metering) => {
+            Command::Declare(declare, is_whole, metering) => self
+                .keeping_read_loads(declare.stamp.area.clone(), |ledger| {
+                    ledger.declare_metered(declare, is_whole, metering, step)
+                }),
+            Command::DeclareV8(declare, is_whole, metering) => {
                 self.declare_metered(declare, is_whole, metering, step)
             }
             Command::AddReadings(add) => self.add_readings(add, step),

@@ -219,3 +219,31 @@ fn a_clock_that_is_reset_disputes_a_tie_however_many_switches_it_has_had() {
     let ledger = registry(news.chain([switch(41, -100_000)]).collect(), [0; 2]);
     assert!(ledger.tie("t").unwrap().disputed);
 }
+
+#[test]
+fn a_lost_section_comes_off_as_the_meter_held_it() {
+    let news = vec![(1, 0, News::Reading(0, 10.5)), (31, 30, News::Switch(0, 1))];
+    let mut ledger = registry(news, [0; 2]);
+    // The first two have the old reading.
+    for (counter, read_s, section_mw, exchange_mw) in
+        [(10, 0, 3.0, 10.0), (11, 0, 4.0, 10.0), (12, 20, 4.0, 6.5)]
+    {
+        let incarnation = ledger.view("a").unwrap().status.incarnation;
+        let declare = Declare {
+            stamp: Stamp {
+                area: "a".into(),
+                incarnation,
+                counter,
+            },
+            ties_revision: 0,
+            fallback: Fallback {
+                metered_at: time(read_s),
+                ..fallback(10.5, [("t".into(), section_mw)].into())
+            },
+        };
+        let command = Command::Declare(declare, true, Metering::default());
+        (ledger.apply(Entry::new(time(60), command), &mut Vec::new())).unwrap();
+        ledger = Ledger::decode(&ledger.encode()).unwrap().0;
+        assert_eq!(ledger.view("a").unwrap().status.fallback[0], exchange_mw);
+    }
+}

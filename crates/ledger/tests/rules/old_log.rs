@@ -177,7 +177,7 @@ fn a_reading_from_before_an_old_logs_switches_is_declared_again_to_no_effect() {
         Command::DeclareV4(declare(1, 2.0)),
         switch(0, "b"),
         switch(1, "a"),
-        Command::Declare(declare(2, 2.5), true, Metering::default()),
+        Command::DeclareV8(declare(2, 2.5), true, Metering::default()),
     ] {
         apply(&mut ledger, command).unwrap();
     }
