@@ -305,6 +305,7 @@ fn a_header_alone_empties_a_list() {
         "Note (on site),id\n",
         "id,Owner/Operator,Serial No.,Latitude (°),reason\n",
         "id,Address 1,Address 2\n",
+        "id,Reason:,Owner*,Note?,Notes & Comments,Plant name\n",
     ] {
         let table = Table::parse_list("outages.csv", text.as_bytes(), &["id"], &[]);
         assert_eq!(table.unwrap().rows().len(), 0);
@@ -338,10 +339,14 @@ fn a_list_is_refused_whatever_stands_in_place_of_its_line_ends() {
             ("note_x", "7"),
             ("reason", "7"),
             ("Reason", "Line 7"),
+            ("reason", "farm"),
+            ("Owner", "Plant 2"),
         ] {
-            let text = format!("id,{last}{end}{id},fault\n");
-            let table = Table::parse_list("outages.csv", text.as_bytes(), &["id"], &[]);
-            assert!(table.is_err(), "{text}");
+            for rest in [",fault", ",", ""] {
+                let text = format!("id,{last}{end}{id}{rest}\n");
+                let table = Table::parse_list("outages.csv", text.as_bytes(), &["id"], &[]);
+                assert!(table.is_err(), "{text}");
+            }
         }
     }
 }

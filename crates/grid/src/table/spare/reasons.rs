@@ -162,14 +162,22 @@ impl<'a> List<'a> {
         let is_spelt_plainly = name.0.join("_") == key(text);
         // Anything may stand in a line end's place, so only the marks that names have are listed.
         let has_only = |marks: &str| {
-            text.chars()
-                .all(|it| it.is_alphanumeric() || marks.contains(it))
+            let inner = text.trim_end_matches([':', '*', '?']).replace(" & ", " ");
+            (inner.chars()).all(|it| it.is_alphanumeric() || marks.contains(it))
         };
         let (before, after) = (&self.table.names[..at], &self.table.names[at + 1..]);
         // A cell that is a number adds no word. But `address_1` beside `address_2` is a name.
-        let may_end_in_cell = text.ends_with(|it: char| it.is_numeric())
-            && !after.is_empty()
+        let may_end_in_number = text.ends_with(|it: char| it.is_numeric())
+            && (!after.is_empty() || text.contains(' '))
             && !before.iter().chain(after).any(|it| words(it) == name.0);
+        // A device may be called `farm`, and no label goes on with such a word.
+        let may_end_in_thing = (1..name.0.len()).any(|split| {
+            let is_thing = [THINGS, PLACES]
+                .iter()
+                .any(|it| is_among(it, &name.0[split]));
+            is_thing && Name(name.0[..split].into()).is_label()
+        });
+        let may_end_in_cell = may_end_in_number || may_end_in_thing;
         // The header goes on at least as far as the last column that is read.
         let is_within = self.table.keys[at..]
             .iter()
@@ -178,7 +186,7 @@ impl<'a> List<'a> {
             || is_within && (is_known || is_note)
             || is_note && has_only("_-.")
             || is_known && has_only("_-. ()[]/#%°") && !may_end_in_cell;
-        is_known && is_spelt_plainly || self.table.has_line_end && is_whole
+        is_known && is_spelt_plainly && !may_end_in_thing || self.table.has_line_end && is_whole
     }
 
     /// These names are labels in one export, and qualify their rows in another.
