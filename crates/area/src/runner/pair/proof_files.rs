@@ -176,7 +176,7 @@ impl StationRunner {
                     true => !lock(&pair.stock).damaged.1.contains(&item.name),
                     false => lock(&pair.stock).received.contains(&item.name),
                 };
-            if !(is_sound && self.has(item)? || self.copy_from_state(item).is_ok()) {
+            if !(is_sound && self.has(item)? || self.copy_from_state(pair, item).is_ok()) {
                 lacking.push(item.clone());
             }
         }
@@ -193,16 +193,26 @@ impl StationRunner {
         Ok((disk.length(&path)?).is_some_and(|it| it >= item.length))
     }
 
-    /// Most pages of the archive have crossed the link before.
-    fn copy_from_state(&self, item: &Item) -> Result<()> {
+    /// Whether this process was sent a proof that refers to this file of pages, and has checked them.
+    fn has_checked(&self, pair: &Pair, pack: &str) -> bool {
+        let received = lock(&pair.stock).received.clone();
+        let read = |name| self.around.disk.read(&format!("{PROOFS}/{name}")).ok()?;
+        (received.iter().filter_map(read)).any(|proof| refers_to(&proof, pack))
+    }
+
+    /// Most pages of the archive have crossed the link before. Those that it made itself may have been damaged since.
+    fn copy_from_state(&self, pair: &Pair, item: &Item) -> Result<()> {
         let original = Item {
             batch: FileBatch::Proofs,
             ..item.clone()
         };
         ensure!(item.batch == FileBatch::Archive && item.is_pack && self.has(&original)?);
+        ensure!(self.has_checked(pair, &item.name));
         let (disk, path) = self.place(item)?;
         let folder = self.config.archive.as_ref().context("it has a place")?;
-        if proofs::early::take(folder, &item.name, item.length)? {
+        if proofs::early::is_copy_of(folder, &item.name, &self.solver.pages)
+            && proofs::early::take(folder, &item.name, item.length)?
+        {
             return Ok(());
         }
         Ok(disk::replace_with(&*disk, &path, |draft| {
