@@ -3,7 +3,7 @@
 
 use std::convert::Infallible;
 use std::sync::{Arc, TryLockError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use agent::{HUNG_AFTER, Setting, Site};
 use dispatcher::Pause;
@@ -160,12 +160,18 @@ impl StationRunner {
                 let is_wanted = || wanted.strong_count() > 0;
                 let found = match urgency {
                     Urgency::Outlook => {
-                        let patience = match search.is_dear() {
-                            true => Patience::LONG,
+                        let (cycle, is_dear) = (search.orders.cycle, search.is_dear());
+                        let owed = || lock(&self.solver.owed);
+                        let patience = match is_dear {
+                            true => Patience::LONG.after(owed().so_far(cycle, Instant::now())),
                             false => Patience::SHORT,
                         };
                         let run = |pause: Pause| search.run(pause, warn);
-                        self.solver.at_leisure(patience, &is_wanted, run)
+                        let found = self.solver.at_leisure(patience, &is_wanted, run);
+                        if is_dear && found.is_some() {
+                            *owed() = Default::default();
+                        }
+                        found
                     }
                     _ => {
                         let _turn = self.await_turn(urgency);

@@ -31,6 +31,12 @@ impl Patience {
         at_most: Duration::from_mins(2),
     };
 
+    /// What is left of it for work that has been owed for a while.
+    pub fn after(self, owed: Duration) -> Self {
+        let at_most = self.at_most.saturating_sub(owed);
+        Self { at_most, ..self }
+    }
+
     fn waits_on(self, waited: Duration, lull: Duration, is_gate_closed: bool) -> bool {
         let needed = if is_gate_closed {
             self.at_most
@@ -38,6 +44,17 @@ impl Patience {
             self.lull
         };
         waited < self.at_most && lull < needed
+    }
+}
+
+/// The cycle whose later periods wait for a dear search, and since when. New input replaces the search, but not its wait.
+#[derive(Default)]
+pub struct Owed(Option<(u64, Instant)>);
+
+impl Owed {
+    pub fn so_far(&mut self, cycle: u64, now: Instant) -> Duration {
+        self.0.take_if(|it| it.0 != cycle);
+        now - self.0.get_or_insert((cycle, now)).1
     }
 }
 
@@ -103,4 +120,15 @@ fn dear_work_sits_out_a_storm_and_no_work_starts_in_the_solve_that_follows() {
     // Neither a quiet machine nor a gate that is never solved keeps it for long.
     assert_eq!(both([0, 900], true), [false, false]);
     assert_eq!(both([121, 0], true), [false, false]);
+}
+
+#[test]
+fn a_search_that_replaces_another_goes_on_with_its_wait() {
+    let (mut owed, began) = (Owed::default(), Instant::now());
+    let mut waits = |cycle, seconds| {
+        let so_far = owed.so_far(cycle, began + Duration::from_secs(seconds));
+        (Patience::LONG.after(so_far)).waits_on(Duration::ZERO, Duration::ZERO, false)
+    };
+    let found = [(1, 0), (1, 100), (1, 121), (2, 130)].map(|it| waits(it.0, it.1));
+    assert_eq!(found, [true, true, false, true]);
 }

@@ -69,6 +69,7 @@ pub struct Solver {
     pub board: Board,
     /// Whether a new schedule is on its way.
     pub is_gate_closed: AtomicBool,
+    pub owed: Mutex<leisure::Owed>,
     pub packs: Pages,
     /// A small area's, for a verification.
     pub allowance: Mutex<Allowance>,
@@ -112,6 +113,7 @@ impl Solver {
                 Board::NONE
             },
             is_gate_closed: false.into(),
+            owed: Mutex::default(),
             has_threads,
             packs: Pages::new(&config.state),
             allowance: Allowance::USUAL.into(),
