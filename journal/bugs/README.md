@@ -254,6 +254,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [journal-less-standby-gives-way](journal-less-standby-gives-way.md) | 1 | fixed |
 | [kwh-believed-for-empty-battery](kwh-believed-for-empty-battery.md) | 1 | fixed |
 | [label-hides-open-breaker](label-hides-open-breaker.md) | 1 | fixed |
+| [label-like-id-empties-list](label-like-id-empties-list.md) | 1 | fixed |
 | [lagging-spare-link-undoes-trip](lagging-spare-link-undoes-trip.md) | 1 | fixed |
 | [large-backup-keeps-damage](large-backup-keeps-damage.md) | 1 | fixed |
 | [large-grid-skips-room-after-trip](large-grid-skips-room-after-trip.md) | 1 | fixed |
@@ -297,6 +298,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [long-stop-forgives-charger](long-stop-forgives-charger.md) | 1 | fixed |
 | [lost-curve-passes-without-room](lost-curve-passes-without-room.md) | 1 | fixed |
 | [lost-ratings-go-unnoticed](lost-ratings-go-unnoticed.md) | 1 | fixed |
+| [lost-section-follows-new-forecast](lost-section-follows-new-forecast.md) | 1 | fixed |
 | [lost-share-hides-trip](lost-share-hides-trip.md) | 1 | fixed |
 | [manual-parallel-taps](manual-parallel-taps.md) | 1 | fixed |
 | [margin-causes-overload](margin-causes-overload.md) | 1 | fixed |
@@ -1085,6 +1087,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [retired-shown-on-fallback](retired-shown-on-fallback.md) | 2 | fixed |
 | [returned-store-told-to-pump](returned-store-told-to-pump.md) | 2 | fixed |
 | [returned-unit-ignores-its-meter](returned-unit-ignores-its-meter.md) | 2 | fixed |
+| [returning-copy-archives-damaged-pages](returning-copy-archives-damaged-pages.md) | 2 | fixed |
 | [returning-machine-disputes-tie](returning-machine-disputes-tie.md) | 2 | fixed |
 | [returning-replica-erases-last-copy](returning-replica-erases-last-copy.md) | 2 | fixed |
 | [returning-replica-revives-dead-area](returning-replica-revives-dead-area.md) | 2 | fixed |
@@ -1410,6 +1413,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [quick-readings-starve-summary](quick-readings-starve-summary.md) | 3 | fixed |
 | [quoted-row-taken-for-title](quoted-row-taken-for-title.md) | 3 | fixed |
 | [raised-penalties-inflate-savings](raised-penalties-inflate-savings.md) | 3 | fixed |
+| [readings-starve-later-periods](readings-starve-later-periods.md) | 3 | fixed |
 | [reconnection-hides-cut](reconnection-hides-cut.md) | 3 | fixed |
 | [recover-loses-its-folder](recover-loses-its-folder.md) | 3 | fixed |
 | [referee-crashes-on-stores](referee-crashes-on-stores.md) | 3 | fixed |
