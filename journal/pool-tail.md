@@ -75,7 +75,7 @@ Each ran once. The cores allow 14.2 s, and the last row shows the noise. The slo
 At first only the count said whether a machine was idle. On 36 public networks, the planner left one machine with three dear areas. It had nine after the next storm, and four after the one after that. So its work must now end before the giver's too. That run wasn't repeated.
 
 **It is off by default.** On the next national day it moved 555 areas. In the first cycle 108 of 114 successors inherited the coarse summary, but in later ones only 35 of 441. Most of the others made it again, and had none for about 2 s. The machines were evenly loaded there anyway.
-The later cycles have outputs in force, which the storm changes, so the successor's charges may differ. We didn't find out, and our small runs don't show it.
+The later cycles have outputs in force, which the storm changes. We first guessed that the successor's charges differ. Reading then found [a fault that fits](bugs/successor-forgets-held-energy.md): it rebuilt the proof's day with the energy held back now, and not then. That is mended, but the logs don't say why a successor began again, and no large run has followed.
 
 Nothing moves within a minute of a gate that keeps to the clock, or for an area that makes no coarse summary.
 
@@ -111,4 +111,4 @@ That fits readings that came late from the benchmark's one Python process, and n
 
 - A successor that has inherited a full summary proves the next cycle's from nothing. The active copy could ship [its notes](proofs-after-a-restart.md), but only the build that wrote them may believe them.
 - Each proof crosses to the standby in the middle of the storm. To send it later would leave a takeover without it.
-- On both national days few successors inherited a summary after the first cycle, where in `bench/pool.py` 38 of 38 did. A takeover there may therefore still withdraw the summary that its claim has kept.
+- On both national days few successors inherited a summary after the first cycle, where in `bench/pool.py` 38 of 38 did. One cause is mended. If there is another, a takeover there may still withdraw the summary that its claim has kept.

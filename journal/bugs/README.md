@@ -1485,6 +1485,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [study-differs-from-published](study-differs-from-published.md) | 3 | fixed |
 | [study-omits-branches-with-room](study-omits-branches-with-room.md) | 3 | fixed |
 | [submit-limits-not-ignored](submit-limits-not-ignored.md) | 3 | fixed |
+| [successor-forgets-held-energy](successor-forgets-held-energy.md) | 3 | fixed |
 | [successor-reports-overtaken-switch](successor-reports-overtaken-switch.md) | 3 | fixed |
 | [successor-waits-for-unchanged-list](successor-waits-for-unchanged-list.md) | 3 | fixed |
 | [survivor-stops-restored](survivor-stops-restored.md) | 3 | fixed |

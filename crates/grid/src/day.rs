@@ -555,6 +555,13 @@ impl Day {
         ))
     }
 
+    /// As [`Conditions::held`](crate::Conditions::held).
+    pub fn held_mwh(&self) -> std::collections::BTreeMap<String, f64> {
+        let stores = self.stores.iter().filter(|it| it.held != 0.0);
+        let base = self.network.base_mva;
+        (stores.map(|it| (self.devices[it.device].id.clone(), it.held * base))).collect()
+    }
+
     /// Whether both have the same forecast for each of their periods.
     pub fn has_forecast_of(&self, other: &Self) -> bool {
         self.profiles == other.profiles

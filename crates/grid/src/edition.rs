@@ -191,10 +191,7 @@ impl AreaFiles {
     ) -> crate::Result<Day> {
         // Only the proof's own day says what its batteries had held back. That changes no limit.
         let mut conditions = conditions.clone();
-        for store in proved.stores.iter().filter(|it| it.held != 0.0) {
-            let id = proved.devices[store.device].id.clone();
-            (conditions.held).insert(id, store.held * proved.network.base_mva);
-        }
+        conditions.held.extend(proved.held_mwh());
         let read = |erring_taps| {
             // An archived file's spare columns can't be renamed.
             let meaning = Meaning {

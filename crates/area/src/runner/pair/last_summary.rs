@@ -63,19 +63,24 @@ impl StationRunner {
         let (revision, record) = self.step(|it| (it.revision(), it.record()));
         let proved = (record.proved)
             .filter(|it| (it.digest, it.conditions.start) == (digest, setting.start))?;
-        let model = Model {
-            area: revision.value.as_ref().ok()?.area.clone(),
-            restated: None,
-        };
-        let mut conditions = proved.conditions.clone();
-        conditions.spreads = proved.spreads.clone();
-        conditions.held = record.held.at(setting.start);
-        let case = Case::new(&revision, model, conditions, Default::default(), None).ok();
-        let case = case.filter(|it| it.study() == proved.study)?;
-
+        let area = &revision.value.as_ref().ok()?.area;
         let private = decode_proof(&self.around.disk.read(&proof_path(cycle, digest)).ok()??)?;
         let PrivateProof { evidence, origin } = PrivateProof::decode("the proof", &private).ok()?;
         let evidence = Evidence::from_bytes(&evidence, Some(&self.solver.pages)).ok()?;
+        let case_with = |held| {
+            let (area, restated) = (area.clone(), None);
+            let mut conditions = proved.conditions.clone();
+            (conditions.spreads, conditions.held) = (proved.spreads.clone(), held);
+            let model = Model { area, restated };
+            let case = Case::new(&revision, model, conditions, Default::default(), None).ok();
+            case.filter(|it| it.study() == proved.study)
+        };
+        // What the batteries hold back follows the running outputs, which a summary outlasts.
+        let held_then = || match evidence.basis().ok()? {
+            grid::Basis::Day(stored) => Some(stored.day().ok()?.held_mwh()),
+            grid::Basis::Reading(_) => None,
+        };
+        let case = case_with(record.held.at(setting.start)).or_else(|| case_with(held_then()?))?;
         let summary = Summary::decode(&proved.summary).ok()?;
         let can_be_archived = origin.is_some() || self.config.archive.is_none();
         (can_be_archived && evidence.is_intact()).then(|| {

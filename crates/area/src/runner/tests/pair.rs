@@ -322,6 +322,40 @@ async fn a_successor_keeps_a_summary_only_for_the_same_input() {
 }
 
 #[tokio::test]
+async fn a_summary_is_inherited_though_the_energy_held_back_has_changed_since() {
+    let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
+    let (rig, station) = (&copies.active, &copies.active.station);
+    rig.put(
+        "devices.csv",
+        &DEVICES
+            .replace("0.5,,,", "0.5,,sun,")
+            .replace("battery,1,", "battery,0.1,"),
+    );
+    let now = station.input(&setting(0)).await.study.unwrap().day;
+    let mut conditions = (*now.conditions).clone();
+    conditions.held.insert("shed".into(), 0.013);
+    let (area, restated) = (now.area.clone(), None);
+    let model = station::record::Model { area, restated };
+    let then =
+        station::search::Case::new(&now.revision, model, conditions, [].into(), None).unwrap();
+    assert_ne!(then.digest, now.digest);
+    let proof = station.summarise(&then, None).await.unwrap();
+    station.leave_for_successor(station.pair.as_ref().unwrap(), Quality::Full);
+    let digest = Digest::of(&proof.summary);
+    let store = store::Store::new(station.around.disk.clone());
+    store.save_proof(1, digest, &proof.private).await.unwrap();
+    // Its maker goes on with it, so a successor may too.
+    assert_eq!(rig.digest(), Ok(then.study()));
+
+    let setting = Setting {
+        saved: Some((1, digest)),
+        ..setting(0)
+    };
+    let (study, _) = station.inherit(&setting).await.unwrap();
+    assert_eq!(rig.digest(), Ok(study));
+}
+
+#[tokio::test]
 async fn a_summary_that_is_never_saved_leaves_the_saved_one_on_record() {
     let copies = Copies::new(Rig::with_readings(), Rig::new()).await;
     let (saved, active) = (copies.active.pass(-2.0).await, &copies.active);
