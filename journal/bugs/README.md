@@ -1327,6 +1327,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [handover-keeps-outdated-summary](handover-keeps-outdated-summary.md) | 3 | fixed |
 | [handover-waits-for-misdated-gate](handover-waits-for-misdated-gate.md) | 3 | fixed |
 | [harmless-input-withdraws](harmless-input-withdraws.md) | 3 | fixed |
+| [hasty-bound-raises-alarm](hasty-bound-raises-alarm.md) | 3 | fixed |
 | [healthy-schedule-falls-short](healthy-schedule-falls-short.md) | 3 | fixed |
 | [hopeless-reserve-still-costs-others](hopeless-reserve-still-costs-others.md) | 3 | fixed |
 | [hub-behind-elects-nobody](hub-behind-elects-nobody.md) | 3 | fixed |

@@ -33,12 +33,6 @@ pub fn copy(archive: &Path, area: &str, proof: &[u8], pages: &Path) -> io::Resul
     })
 }
 
-/// Whether such a copy has the bytes that the file in `pages` begins with. That may have been mended since.
-pub fn is_copy_of(archive: &Path, pack: &str, pages: &Path) -> bool {
-    fs::read(archive.join(EARLY).join(pack))
-        .is_ok_and(|copy| fs::read(pages.join(pack)).is_ok_and(|it| it.starts_with(&copy)))
-}
-
 /// Moves such a copy among the archive's pages, if those lack it and it has so many bytes. Returns whether it did.
 pub fn take(archive: &Path, pack: &str, least: u64) -> io::Result<bool> {
     let (disk, [from, to]) = (

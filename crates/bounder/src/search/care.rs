@@ -34,11 +34,18 @@ const WIDE_STAGES: usize = 5;
 const LARGE_GAP: f64 = 0.1;
 /// Ceilings that cost less than this leave the pass little to win. A large gap is then the set's own, as near a knee.
 const LARGE_SLACK: f64 = 0.04;
+/// Just under the console's alarm.
+const NEAR_ALARM: f64 = 0.145;
 
 /// Whether the pass is worth its time even in haste. `slack` is as for [`Care::starts`].
 pub fn is_pressing(slack: f64, hull: &Polygon, outline: &Polygon) -> bool {
     let diameter = hull.diameter();
-    slack > LARGE_SLACK * diameter && gap(hull, outline).0 > LARGE_GAP * diameter
+    is_worth_it(slack / diameter, gap(hull, outline).0 / diameter)
+}
+
+/// Both are shares of the set's width. A small gain counts too, if it may spare an alarm.
+fn is_worth_it(slack: f64, gap: f64) -> bool {
+    slack > LARGE_SLACK && gap > LARGE_GAP || (NEAR_ALARM..NEAR_ALARM + LARGE_SLACK).contains(&gap)
 }
 
 /// How readily the careful pass runs. It takes several times as long as the first.
@@ -135,4 +142,10 @@ impl<'a> Progress<'a> {
         (self.area, self.gap, self.curves) = (hull.area(), left, curves.to_vec());
         has_shrunk || may_close
     }
+}
+
+#[test]
+fn a_hasty_bound_takes_the_pass_that_may_spare_an_alarm() {
+    let found = [0.05, 0.12, 0.152, 0.3].map(|gap| is_worth_it(0.02, gap));
+    assert_eq!(found, [false, false, true, false]);
 }

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -28,6 +29,8 @@ pub struct Stock {
     received: BTreeSet<String>,
     /// The last proof whose pages were damaged, and those of its files that have yet to come again.
     damaged: (String, BTreeSet<String>),
+    /// The archived proofs whose pages were damaged here, and the files that have yet to come again.
+    damaged_in_archive: (BTreeSet<String>, BTreeSet<String>),
     /// How many offers of the archive have come, and the number of the last of which it lacked nothing.
     archive_offers: (u64, u64),
     /// How many had come when each received proof was first left out of an offer.
@@ -176,7 +179,9 @@ impl StationRunner {
                     true => !lock(&pair.stock).damaged.1.contains(&item.name),
                     false => lock(&pair.stock).received.contains(&item.name),
                 };
-            if !(is_sound && self.has(item)? || self.copy_from_state(pair, item).is_ok()) {
+            let is_damaged = batch == FileBatch::Archive
+                && lock(&pair.stock).damaged_in_archive.1.contains(&item.name);
+            if is_damaged || !(is_sound && self.has(item)? || self.copy_from_state(item).is_ok()) {
                 lacking.push(item.clone());
             }
         }
@@ -193,26 +198,16 @@ impl StationRunner {
         Ok((disk.length(&path)?).is_some_and(|it| it >= item.length))
     }
 
-    /// Whether this process was sent a proof that refers to this file of pages, and has checked them.
-    fn has_checked(&self, pair: &Pair, pack: &str) -> bool {
-        let received = lock(&pair.stock).received.clone();
-        let read = |name| self.around.disk.read(&format!("{PROOFS}/{name}")).ok()?;
-        (received.iter().filter_map(read)).any(|proof| refers_to(&proof, pack))
-    }
-
-    /// Most pages of the archive have crossed the link before. Those that it made itself may have been damaged since.
-    fn copy_from_state(&self, pair: &Pair, item: &Item) -> Result<()> {
+    /// Most pages of the archive have crossed the link before.
+    fn copy_from_state(&self, item: &Item) -> Result<()> {
         let original = Item {
             batch: FileBatch::Proofs,
             ..item.clone()
         };
         ensure!(item.batch == FileBatch::Archive && item.is_pack && self.has(&original)?);
-        ensure!(self.has_checked(pair, &item.name));
         let (disk, path) = self.place(item)?;
         let folder = self.config.archive.as_ref().context("it has a place")?;
-        if proofs::early::is_copy_of(folder, &item.name, &self.solver.pages)
-            && proofs::early::take(folder, &item.name, item.length)?
-        {
+        if proofs::early::take(folder, &item.name, item.length)? {
             return Ok(());
         }
         Ok(disk::replace_with(&*disk, &path, |draft| {
@@ -287,15 +282,24 @@ impl StationRunner {
         if offset + (bytes.len() as u64) < item.length {
             return Ok(());
         }
-        if let (FileBatch::Archive, true, Some(folder)) =
-            (item.batch, item.is_pack, &self.config.archive)
-        {
-            archive::carry_over_pages(folder, &path, &part)?;
+        if let (FileBatch::Archive, Some(folder)) = (item.batch, &self.config.archive) {
+            if item.is_pack {
+                archive::carry_over_pages(folder, &path, &part)?;
+            } else if !self.may_archive(
+                pair,
+                folder,
+                item,
+                &disk.read(&part)?.unwrap_or_default(),
+            )? {
+                return Ok(disk.remove(&part)?);
+            }
         }
         disk.sync(&part)?;
         disk.rename(&part, &path)?;
         match (item.batch, item.is_pack) {
-            (FileBatch::Archive, _) => {}
+            (FileBatch::Archive, _) => {
+                _ = lock(&pair.stock).damaged_in_archive.1.remove(&item.name)
+            }
             (FileBatch::Proofs, true) => drop(lock(&pair.stock).damaged.1.remove(&item.name)),
             (FileBatch::Proofs, false) => {
                 let proof = disk.read(&path)?.unwrap_or_default();
@@ -305,19 +309,23 @@ impl StationRunner {
         Ok(())
     }
 
+    /// Its pages may have come from this copy's own disk. If they are damaged, they are asked for once, and the proof with them.
+    fn may_archive(&self, pair: &Pair, folder: &Path, item: &Item, proof: &[u8]) -> Result<bool> {
+        if is_intact(&item.name, proof, &folder.join(PAGES)) {
+            return Ok(true);
+        }
+        let packs = self.items(FileBatch::Archive, true, |it| refers_to(proof, it))?;
+        let (proofs, wanted) = &mut lock(&pair.stock).damaged_in_archive;
+        let is_first = proofs.insert(item.name.clone());
+        wanted.extend(packs.into_iter().map(|it| it.name).filter(|_| is_first));
+        Ok(!is_first)
+    }
+
     /// Damaged pages are asked for once more. After that, the damage is the active copy's too.
     fn check_pages(&self, pair: &Pair, name: &str, proof: &[u8]) -> Result<()> {
-        let is_intact = || {
-            let index = PrivateProof::decode(name, &decode_proof(proof)?)
-                .ok()?
-                .evidence;
-            Some(
-                Evidence::from_bytes(&index, Some(&self.solver.pages))
-                    .ok()?
-                    .is_intact(),
-            )
-        };
-        if is_intact() == Some(true) || lock(&pair.stock).damaged.0 == name {
+        let pages = &self.solver.pages;
+        let is_whole = decode_proof(proof).is_some_and(|it| is_intact(name, &it, pages));
+        if is_whole || lock(&pair.stock).damaged.0 == name {
             lock(&pair.stock).received.insert(name.into());
         } else {
             let packs = self.items(FileBatch::Proofs, true, |it| refers_to(proof, it))?;
@@ -326,4 +334,9 @@ impl StationRunner {
         }
         Ok(())
     }
+}
+
+fn is_intact(name: &str, proof: &[u8], pages: &Path) -> bool {
+    let open = |it: PrivateProof| Evidence::from_bytes(&it.evidence, Some(pages)).ok();
+    (PrivateProof::decode(name, proof).ok().and_then(open)).is_some_and(|it| it.is_intact())
 }
