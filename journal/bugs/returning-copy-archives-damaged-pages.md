@@ -7,6 +7,6 @@ State: fixed. Rank 2.
 - **Promise:** docs/standby.md: a standby must have "the proofs and the archive", and otherwise "they are sent".
 - **Cause, by reading:** `copy_from_state`, in `crates/area/src/runner/pair/proof_files.rs`, fills a standby's archive from its own `state` by name and length, whether or not this process has checked those pages. Nothing checks them when the archived proof comes. It shows with `archive/early` removed too.
 - **Elsewhere, by reading:** `early::take` is a second way in, since an active copy fills `early` unchecked, and may be a standby when it takes from it.
-- **Fix:** A standby checks each archived proof's pages before it takes that proof. If they are damaged, their files are sent once more.
-- **Failed:** Copying from its own disk only the files of proofs that it had checked. The script still failed, probably since a later proof shares the file but not the damaged page.
+- **Fix:** A standby checks the pages of each proof that enters its archive, whether it was sent or is its own. If they are damaged, their files are sent once more.
+- **Failed:** Copying from its own disk only the files of proofs that it had checked. Then checking only the proofs that were sent. The script still failed, since its cause was a third way in: a waiting copy archives its own proofs in `settle`.
 - **Test:** `tests/bugs/copies/returning-copy-archives-damaged-pages.py`.

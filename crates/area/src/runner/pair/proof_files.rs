@@ -285,12 +285,7 @@ impl StationRunner {
         if let (FileBatch::Archive, Some(folder)) = (item.batch, &self.config.archive) {
             if item.is_pack {
                 archive::carry_over_pages(folder, &path, &part)?;
-            } else if !self.may_archive(
-                pair,
-                folder,
-                item,
-                &disk.read(&part)?.unwrap_or_default(),
-            )? {
+            } else if !self.check_archived(&item.name, &disk.read(&part)?.unwrap_or_default())? {
                 return Ok(disk.remove(&part)?);
             }
         }
@@ -309,14 +304,18 @@ impl StationRunner {
         Ok(())
     }
 
-    /// Its pages may have come from this copy's own disk. If they are damaged, they are asked for once, and the proof with them.
-    fn may_archive(&self, pair: &Pair, folder: &Path, item: &Item, proof: &[u8]) -> Result<bool> {
-        if is_intact(&item.name, proof, &folder.join(PAGES)) {
+    /// An archived proof's pages may have come from this copy's own disk. If they are damaged, they are asked
+    /// for once. Returns whether that is over.
+    pub(super) fn check_archived(&self, name: &str, proof: &[u8]) -> Result<bool> {
+        let (Some(pair), Some(folder)) = (&self.pair, &self.config.archive) else {
+            return Ok(true);
+        };
+        if is_intact(name, proof, &folder.join(PAGES)) {
             return Ok(true);
         }
         let packs = self.items(FileBatch::Archive, true, |it| refers_to(proof, it))?;
         let (proofs, wanted) = &mut lock(&pair.stock).damaged_in_archive;
-        let is_first = proofs.insert(item.name.clone());
+        let is_first = proofs.insert(name.into());
         wanted.extend(packs.into_iter().map(|it| it.name).filter(|_| is_first));
         Ok(!is_first)
     }

@@ -99,7 +99,9 @@ impl StationRunner {
             let (cycle, summary) = parse_name(&name).expect("it is a proof's");
             let archive = async {
                 if is_named && let Some(proof) = store.read_proof(cycle, summary).await? {
-                    self.archive(cycle, proof).await?;
+                    self.archive(cycle, proof.clone()).await?;
+                    let name = proofs::archive::name_of(cycle);
+                    (self.blocking(move |it| it.check_archived(&name, &proof))).await?;
                 }
                 anyhow::Ok(())
             };
