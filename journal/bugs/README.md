@@ -552,6 +552,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [slow-boot-undoes-later-delivery](slow-boot-undoes-later-delivery.md) | 1 | fixed |
 | [slow-clock-restart-unbooks](slow-clock-restart-unbooks.md) | 1 | fixed |
 | [slow-clock-revives-old-inputs](slow-clock-revives-old-inputs.md) | 1 | fixed |
+| [small-edit-rescales-dropped-row](small-edit-rescales-dropped-row.md) | 1 | fixed |
 | [snapshot-keeps-old-account](snapshot-keeps-old-account.md) | 1 | fixed |
 | [solar-error-breaks-held-outputs](solar-error-breaks-held-outputs.md) | 1 | fixed |
 | [solar-error-refuses-area](solar-error-refuses-area.md) | 1 | fixed |

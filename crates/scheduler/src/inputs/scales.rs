@@ -18,6 +18,8 @@ pub type ByProfile = BTreeMap<String, f64>;
 type Scaled = BTreeMap<(u64, bool), Vec<f64>>;
 
 const NEAREST_PERIODS: usize = 4;
+/// A restated figure may have been rounded by this share.
+const ROUNDING: f64 = 2e-3;
 
 /// A forecast that has stood, or that came late just above one.
 pub struct Earlier {
@@ -99,17 +101,34 @@ fn shrinkages(before: &Scaled, now: &Scaled) -> Vec<f64> {
         Some([before, now].map(sum))
     });
     let mut pairs = Vec::from_iter(in_place.reduce(|a, b| [a[0] + b[0], a[1] + b[1]]));
-    let is_among = |some: &[f64], all: &[f64]| {
-        let mut rest = all.iter();
-        some.iter().all(|it| rest.any(|other| other == it))
+    // The larger share of either case's MW that the other has too, if the figures were so many times larger.
+    let explained = |factor: f64| {
+        let mw = common_mw(&old, &new, factor);
+        (mw * factor / sum(&old)).max(mw / sum(&new))
     };
-    // Elements that have only come, or only gone, say nothing of the unit.
-    if !is_among(&old, &new) && !is_among(&new, &old) {
+    let unchanged = explained(1.0);
+    // A new unit changes every figure, so elements that have come, gone or changed alone say nothing of it.
+    if unchanged <= 0.5 {
         pairs.push([&old, &new].map(sum));
-        pairs.push([&old, &new].map(|it| it[0]));
-        pairs.push([&old, &new].map(|it| it[it.len() - 1]));
     }
+    let ends = [
+        [&old, &new].map(|it| it[0]),
+        [&old, &new].map(|it| it[it.len() - 1]),
+    ];
+    let is_whole = |share: f64| share > 1.0 - 2.0 * ROUNDING;
+    let is_unit = |[old, new]: &[f64; 2]| is_whole(explained(old / new)) && !is_whole(unchanged);
+    pairs.extend(ends.into_iter().filter(is_unit));
     pairs.iter().map(|[old, new]| old / new).collect()
+}
+
+/// The sum of the `new` figures that are each an `old` one divided by `factor`. Both are sorted.
+fn common_mw(old: &[f64], new: &[f64], factor: f64) -> f64 {
+    let mut rest = old.iter().map(|it| it / factor).peekable();
+    let common = new.iter().filter(|&&mw| {
+        while rest.next_if(|it| *it < mw * (1.0 - ROUNDING)).is_some() {}
+        rest.next_if(|it| *it <= mw * (1.0 + ROUNDING)).is_some()
+    });
+    common.sum()
 }
 
 /// How many times larger a profile has become, in the first periods that both have. With none, the nearest two count.
@@ -189,4 +208,24 @@ fn a_unit_is_new_however_the_elements_are_listed_but_only_if_figures_and_forecas
             assert_eq!(unit(&two, now, [growth; 2]), None, "{now:?}");
         }
     }
+    // One small element has changed: alone, beside a new farm, and as the others lose a tenth.
+    let farms = [(2, 100.0), (3, 100.0), (4, 2.0)];
+    let edited: [&[_]; 3] = [
+        &[(2, 100.0), (3, 100.0), (4, 1.0)],
+        &[(2, 100.0), (3, 100.0), (4, 1.0), (5, 300.0)],
+        &[(2, 90.0), (3, 90.0), (4, 1.0)],
+    ];
+    for now in edited {
+        for growth in [0.4, 0.5, 1.5, 2.0, 2.5] {
+            for factor in [
+                unit(&farms, now, [growth; 2]),
+                unit(now, &farms, [growth; 2]),
+            ] {
+                assert!(factor.is_none_or(|it| it.ln().abs() < 0.12), "{now:?}");
+            }
+        }
+    }
+    // A restated figure may happen to be another's old one.
+    let renumbered = [(7, 4.0), (8, 8.0)];
+    assert_eq!(unit(&two, &renumbered, [0.5; 2]), Some(0.5));
 }
