@@ -7,7 +7,7 @@ use crate::by_hand::{pair, plant};
 use crate::fleet::{Fleet, Member, assert_near, rectangle, summary};
 use crate::secure::tripping;
 
-const LESS_SUN: Miss = Miss {
+pub const LESS_SUN: Miss = Miss {
     p_mw: [0.0, 10.0],
     q_mvar: [0.0; 2],
     of_loads_mva: 0.0,
@@ -141,7 +141,7 @@ fn the_bound_is_that_of_the_cheapest_schedule_with_room() {
 }
 
 /// Beyond the line are also a plant of 1,000 MW at this price, and as much load. The peaker has 50 MW.
-fn with_a_large_plant(miss: Miss, price: f64) -> Fleet {
+pub fn with_a_large_plant(miss: Miss, price: f64) -> Fleet {
     let mut fleet = behind_a_line(1, miss);
     let (mut bus, mut line) = (fleet.case.buses[1].clone(), fleet.case.branches[0].clone());
     (bus.id, bus.load) = (9, 1000.0.into());
