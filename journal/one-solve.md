@@ -75,13 +75,30 @@ So the next step is to find why that contingency comes and goes, and to give up 
 
 We guessed that the plans' dispatch in each period would foresee the voltages better than one in six. It doesn't.
 
+## The solve that ended unproven
+
+It is not mended, and was not reproduced. What follows is by reading, and from the log.
+
+Both schedulers ended so, in the same storm. It wasn't haste, since no second solve would have followed. Each ended about a second after its draft, as solves with one settling and one check do.
+That leaves one rule: `Incumbent::update` ends a search on the trusting bound, but `is_optimal` asks for the strict one. `Standard::is_met_by` then refuses an unproven day, and only an `Optimal` one may stand for the first solve from nothing.
+
+The two bounds differ in two ways:
+
+| difference | for and against |
+| --- | --- |
+| An area whose own bound has been loose twice is taken at its word, and isn't started again | The likelier. A slow day also takes a bound at each wait before it settles, so two waits can use up both tries, just after new sets have come in |
+| Where losses pay in a period, the strict bound allows for all that they could earn | The solve from nothing would probably have met the same, and it ended `Optimal` |
+
+More steps would mend neither, unless the area's tries were given back. In a replayed first cycle and a storm the two bounds were equal, so there was nothing to try that on.
+The debug line "tried a proof" now gives their difference as `on_trust`. The next thing to try is to count an area's loose bounds only at proofs, and not at waits.
+
 ## What stands in the way
 
 - **The last steps are slow.** After waves the gate's solve began at 13 times the wanted gap, and still took 13 steps, since a few periods take short ones after any change. From 5,000 times it took 19. Letting those periods step alone is still untried.
 - **A calm cycle's rehearsal shares the cores with preparing 3,800 sets,** so it just reaches its waypoint, and the gate waits about 3 s for the last sets.
 - A storm moves the plans by 3% of the load, so its rehearsal starts from nothing.
 - The whole check with its audit is about a quarter of what is left.
-- On many machines, one storm's solve from a waypoint ended unproven after 7 steps, and the day was solved from nothing: 16 s from the gate. The log doesn't show why. A search ends on its trusting bound, and may only have needed another step for the strict one.
+- On many machines, one storm's solve from a waypoint ended unproven after 7 steps, and the day was solved from nothing: 16 s from the gate. [Why isn't settled](#the-solve-that-ended-unproven).
 - If all sets are new and the rehearsal is still far from its waypoint, the gate's solve may drop it, for "too many areas have changed". That happened once.
 - A congested day is [still solved five times or more](bugs/congested-day-solved-five-times.md).
 - A first cycle with orders searches for its suspects twice, once for the prices with no orders.

@@ -315,6 +315,7 @@ impl<'a> Search<'a> {
             let bound = bound.unwrap_or_else(|| joint.lower_bound(allowance));
             tracing::debug!(
                 gap = found.cost - bound.trusting,
+                on_trust = bound.trusting - bound.cost,
                 allowance,
                 "tried a proof"
             );
