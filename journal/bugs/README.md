@@ -1176,6 +1176,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [status-revives-dead-scheduler](status-revives-dead-scheduler.md) | 2 | fixed |
 | [still-star-taps-counted-on](still-star-taps-counted-on.md) | 2 | fixed |
 | [stopgap-rests-far-from-balance](stopgap-rests-far-from-balance.md) | 2 | fixed |
+| [stopgap-settles-far-from-balance](stopgap-settles-far-from-balance.md) | 2 | fixed |
 | [stopped-dear](stopped-dear.md) | 2 | fixed |
 | [storage-below-minimum](storage-below-minimum.md) | 2 | fixed |
 | [stray-file-costs-areas-lot](stray-file-costs-areas-lot.md) | 2 | fixed |

@@ -158,6 +158,8 @@ impl<'a, 'o> Bold<'a, 'o> {
             // Where losses pay, the steps pass through wild states, and the last may be one. So each look counts.
             let found = match self.period.is_concave() {
                 true => self.period.at_rest(),
+                // Any look that balances would outrank one that doesn't quite, however wild it was.
+                false if is_last && best.is_some() => self.period.at_rest(),
                 false if is_last => self.period.dispatch(),
                 false => continue,
             };

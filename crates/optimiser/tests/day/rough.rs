@@ -17,6 +17,10 @@ const LOADS: [f64; 12] = [
 
 /// A plant must give 23 MW, and 44 MW are fed in beside it. Most of the buses are on idle spurs.
 fn spurred(load_mw: f64) -> Fleet {
+    spurred_to(BUSES, load_mw)
+}
+
+fn spurred_to(buses: usize, load_mw: f64) -> Fleet {
     let bus = |at: usize| Bus {
         id: at as u64 + 1,
         load: Complex::new(load_mw, 10.0) * f64::from(at == 1),
@@ -40,7 +44,7 @@ fn spurred(load_mw: f64) -> Fleet {
         (0, 1, 0.102, 0.299, 120.0),
     ];
     let root = |at: usize| if at < 42 { 0 } else { 3 + (at + 1) % 39 };
-    let spurs = (3..BUSES).map(|at| (root(at), at, 0.002, 0.02, 100.0));
+    let spurs = (3..buses).map(|at| (root(at), at, 0.002, 0.02, 100.0));
     let unit = |(bus, p_min, p_max, mvar, price): (usize, f64, f64, f64, f64)| Generator {
         p_min,
         q_min: -mvar,
@@ -56,7 +60,7 @@ fn spurred(load_mw: f64) -> Fleet {
     Fleet {
         case: Case {
             base_mva: 100.0,
-            buses: (0..BUSES).map(bus).collect(),
+            buses: (0..buses).map(bus).collect(),
             generators: units.map(unit).into(),
             branches: mesh.into_iter().chain(spurs).map(line).collect(),
             ..Case::default()
@@ -117,24 +121,39 @@ fn unserved_mw_on_a_long_day(mut fleet: Fleet) -> f64 {
     outcome.violations.unserved_mw
 }
 
-/// Sums over the whole grid don't show such a flood, so its steps go on, and pass through wild states.
-#[test]
-fn a_rough_schedule_of_a_surplus_beside_a_shortage_is_true() {
-    let mut fleet = spurred(10.0);
+/// A surplus, and a load of 30 MW beyond a line that is too weak for it.
+fn beside_a_shortage(buses: usize, impedance: Complex, rate_mva: f64) -> Fleet {
+    let mut fleet = spurred_to(buses, 10.0);
     let (bus, line) = (fleet.case.buses[1].clone(), fleet.case.branches[0].clone());
     fleet.case.buses.push(Bus {
-        id: BUSES as u64 + 1,
+        id: buses as u64 + 1,
         load: Complex::new(30.0, 10.0),
         ..bus
     });
     fleet.case.branches.push(Branch {
         from: 1,
-        to: BUSES,
-        impedance: Complex::new(1.0, 5.0),
+        to: buses,
+        impedance,
+        rate_mva,
         ..line
     });
+    fleet
+}
+
+/// Sums over the whole grid don't show such a flood, so its steps go on, and pass through wild states.
+#[test]
+fn a_rough_schedule_of_a_surplus_beside_a_shortage_is_true() {
+    let fleet = beside_a_shortage(BUSES, Complex::new(1.0, 5.0), 258.0);
     // With both plants at their least and that load shed, no period is further out.
     assert!(unserved_mw_on_a_long_day(fleet) < 90.0);
+}
+
+#[test]
+fn a_last_state_that_nearly_balances_beats_a_wild_one_that_does() {
+    let mut fleet = beside_a_shortage(2000, Complex::new(0.5, 3.0), 100.0);
+    fleet.outlooks = [0.818, 0.832].map(Outlook::intact).into();
+    let (outcome, _) = rough(&fleet);
+    assert!(outcome.violations.unserved_mw < 90.0, "{outcome}");
 }
 
 #[test]
