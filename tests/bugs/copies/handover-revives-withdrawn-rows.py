@@ -32,6 +32,7 @@ def check():
     x.go_to(0, 1)
     x.read()
     x.links.set([("a", "b"), ("b", "a")], delay=DELAY_S)
+    is_standby = lambda who: (it := x.status(who))["waiting"] and "standby" not in it["warnings"]
     for _ in range(TRIES):
         is_over, last = threading.Event(), {}
         has_moved = lambda: x.plant.outputs and x.plant.followed == new
@@ -79,8 +80,12 @@ def check():
         x.links.set([("a", "b"), ("b", "a")], delay=DELAY_S)
         if STOP:
             x.boot(old)
-        x.wait_in_step(old)
-        old, new = new, old
+        # A successor that holds for a list may give way as soon as it hears the copy that has it.
+        x.expect("a standby", lambda: is_standby(old) or is_standby(new))
+        time.sleep(2.5)
+        if not x.status(new)["waiting"]:
+            old, new = new, old
+        x.wait_in_step(new)
     if NEAR and not moved:
         raise Stuck("no handover ended")
     return True, f"{moved} of {TRIES} handovers ended, and brought no rows back"
