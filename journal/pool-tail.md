@@ -111,4 +111,4 @@ That fits readings that came late from the benchmark's one Python process, and n
 
 - A successor that has inherited a full summary proves the next cycle's from nothing. The active copy could ship [its notes](proofs-after-a-restart.md), but only the build that wrote them may believe them.
 - Each proof crosses to the standby in the middle of the storm. To send it later would leave a takeover without it.
-- On both national days few successors inherited a summary after the first cycle, where in `bench/pool.py` 38 of 38 did. One cause is mended. If there is another, a takeover there may still withdraw the summary that its claim has kept.
+- On both national days few successors inherited a summary after the first cycle, where in `bench/pool.py` 38 of 38 did. On a third, 130 of a lost machine's 145 areas withdrew the summary that their claims had kept, with no new input. [One possible cause](bugs/successor-forgets-held-energy.md) has been mended since, and no large run has tried that.
