@@ -8,13 +8,16 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use documents::{Name, Revision};
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use ledger::{AreaStatus, Cycle, Overview};
 use summary::{Basis, FallbackReason, Quality};
 
 use crate::events::Node;
 use crate::host::Host;
 use crate::plant::{CHARGE, Plant, Seen};
+
+/// An area may tell the registry of new input, or of its sections' loads, before it withdraws.
+const WITHDRAWS_WITHIN: SignedDuration = SignedDuration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum State {
@@ -36,6 +39,8 @@ pub struct Readiness {
 struct Given {
     /// None if it still has the fleet's own files.
     at: Option<Timestamp>,
+    /// The last version that the registry had at the first look since then.
+    first_seen: Option<Option<u64>>,
     /// Of each file that an event has replaced.
     revisions: BTreeMap<String, Revision>,
 }
@@ -53,7 +58,7 @@ impl Readiness {
     /// Changes an area's files in one step with the note that they have changed.
     pub fn give(&self, area: usize, change: impl FnOnce() -> Result<Option<Name>>) -> Result<()> {
         let mut given = self.given[area].lock().expect("no holder panics");
-        given.at = Some(Timestamp::now());
+        (given.at, given.first_seen) = (Some(Timestamp::now()), None);
         given
             .revisions
             .extend(change()?.map(|it| (it.file, it.revision)));
@@ -84,14 +89,18 @@ impl Readiness {
                 None => None,
             };
             let pid = pid.map(|pid| pid.as_raw_pid() as u32);
-            let given_at = self.given[area].lock().expect("no holder panics").at;
+            let (given_at, is_later) = {
+                let mut given = self.given[area].lock().expect("no holder panics");
+                let last = saved.last_version.as_ref().map(|it| it.number);
+                (given.at, last > *given.first_seen.get_or_insert(last))
+            };
             // Another host chose the revisions that it gave, so only the registry can tell if they are in.
             let is_given_here = given_at.is_some() && process.is_some();
             let seen = self.plant.seen(area).filter(|_| {
                 pid.is_some() || is_given_here || self.host.process(Node::Copy(area)).is_some()
             });
             let state = match seen.map(|seen| seen.borrow().clone()) {
-                None => by_registry(saved, given_at),
+                None => by_registry(saved, given_at, is_later),
                 Some(seen) => {
                     let claim = self.claim(area, &seen, &overview.cycle);
                     let is_its_own = pid.is_none() || pid == seen.status.map(|it| it.pid);
@@ -142,8 +151,9 @@ fn bears_out(saved: &AreaStatus, claim: &State) -> bool {
 }
 
 /// For an area that is down with no new input, or on another machine.
-fn by_registry(saved: &AreaStatus, given_at: Option<Timestamp>) -> Option<State> {
-    let since = given_at.is_none_or(|at| at < saved.changed_at);
+fn by_registry(saved: &AreaStatus, given_at: Option<Timestamp>, is_later: bool) -> Option<State> {
+    let stands = Timestamp::now().duration_since(saved.changed_at) > WITHDRAWS_WITHIN;
+    let since = given_at.is_none_or(|at| at < saved.changed_at && (is_later || stands));
     let refusal = saved
         .basis
         .reason()

@@ -338,9 +338,14 @@ async fn a_restart_with_saved_switches_costs_no_result_and_replays_none() {
             rig.run_area();
         }
     }
-    // Its disk is rolled back to before the second.
-    std::fs::rename(&kept, rig.path("lost")).unwrap();
-    std::fs::rename(copy, kept).unwrap();
+    // Its disk is rolled back to before the second. The last process's threads may still make that folder anew.
+    let lost = rig.path("lost");
+    std::fs::create_dir(&lost).unwrap();
+    let is_rolled_back = (0..100).any(|n| {
+        std::fs::rename(&kept, lost.join(n.to_string())).unwrap();
+        std::fs::rename(&copy, &kept).is_ok()
+    });
+    assert!(is_rolled_back);
     rig.publish_fallbacks().await;
     rig.run_area();
     let view = rig.view_once(|it| it.owed.is_empty()).await;

@@ -333,6 +333,10 @@ fn a_list_is_refused_whatever_stands_in_place_of_its_line_ends() {
         "`n", "\\r\\n", "|", ";", " ", "\t", "%0A", "/n", "^M", "<br>", "&#10;", "\u{85}",
         "\u{2028}",
     ];
+    for glued in ["reason7", "reason7,", "reason-7", "reason/7"] {
+        let text = format!("id,{glued}\n");
+        assert!(Table::parse_list("outages.csv", text.as_bytes(), &["id"], &[]).is_err());
+    }
     for end in ends {
         for (last, id) in [
             ("note", "near"),
@@ -341,6 +345,9 @@ fn a_list_is_refused_whatever_stands_in_place_of_its_line_ends() {
             ("Reason", "Line 7"),
             ("reason", "farm"),
             ("Owner", "Plant 2"),
+            ("type", "farm"),
+            ("plant", "farm"),
+            ("reason", "unit"),
         ] {
             for rest in [",fault", ",", ""] {
                 let text = format!("id,{last}{end}{id}{rest}\n");

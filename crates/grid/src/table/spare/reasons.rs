@@ -141,12 +141,9 @@ impl<'a> List<'a> {
         (!passes).then(|| self.advice(at, &name, &cells))
     }
 
-    /// With no rows, the header may be a whole file that has lost its line ends. Its first row's first cell
-    /// then ends a name, and the other cells are names too. So a name passes if some cells would let it.
-    fn is_plain(&self, at: usize, name: &Name) -> bool {
-        let text = &*self.table.names[at];
-        let is_note = name.0.first().is_some_and(|it| it == "note");
-        let is_known = name.is_label()
+    /// Whether some cells would let it pass.
+    fn is_known(&self, name: &Name) -> bool {
+        name.is_label()
             || name.flag().is_some()
             || name.is(FACTORS, &[FILLERS])
             || name.is(
@@ -157,7 +154,15 @@ impl<'a> List<'a> {
             || name.is("const", &[RESPONSES])
             || self.is_of_readings && (name.is(MOMENTS, &[]) || name.is(READINGS, &[]))
             || name.is(THINGS, &[LABELS])
-            || name.is(BUILDING, &[MOMENTS]);
+            || name.is(BUILDING, &[MOMENTS])
+    }
+
+    /// With no rows, the header may be a whole file that has lost its line ends. Its first row's first cell
+    /// then ends a name, and the other cells are names too.
+    fn is_plain(&self, at: usize, name: &Name) -> bool {
+        let text = &*self.table.names[at];
+        let is_note = name.0.first().is_some_and(|it| it == "note");
+        let is_known = self.is_known(name);
         let is_index = ["", "#", "Unnamed: 0"].contains(&text);
         let is_spelt_plainly = name.0.join("_") == key(text);
         // Anything may stand in a line end's place, so only the marks that names have are listed.
@@ -168,14 +173,13 @@ impl<'a> List<'a> {
         let (before, after) = (&self.table.names[..at], &self.table.names[at + 1..]);
         // A cell that is a number adds no word. But `address_1` beside `address_2` is a name.
         let may_end_in_number = text.ends_with(|it: char| it.is_numeric())
-            && (!after.is_empty() || text.contains(' '))
             && !before.iter().chain(after).any(|it| words(it) == name.0);
-        // A device may be called `farm`, and no label goes on with such a word.
+        // A device may be called `farm`, and hardly a name goes on with such a word.
         let may_end_in_thing = (1..name.0.len()).any(|split| {
             let is_thing = [THINGS, PLACES]
                 .iter()
                 .any(|it| is_among(it, &name.0[split]));
-            is_thing && Name(name.0[..split].into()).is_label()
+            is_thing && self.is_known(&Name(name.0[..split].into()))
         });
         let may_end_in_cell = may_end_in_number || may_end_in_thing;
         // The header goes on at least as far as the last column that is read.

@@ -12,7 +12,7 @@ pub const LABELS: &str = "note notes comment comments remark remarks label label
 /// A column of such a name holds either a thing's name or its state, as a `breaker` of 0 does.
 pub const THINGS: &str = "asset device plant project equipment element line branch switch breaker transformer generator meter tag tags";
 /// Labels that equipment may also be called.
-pub const PLACES: &str = "farm park site station substation feeder";
+pub const PLACES: &str = "farm park site station substation feeder unit";
 pub const NUMBERS: &str = "number no nr code key";
 /// Each is a label only beside another, as in `serial_number`.
 pub const QUALIFIERS: &str =
