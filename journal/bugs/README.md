@@ -11,6 +11,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 
 | bug | rank | state |
 | --- | --- | --- |
+| [tripped-plant-comes-off-reading](tripped-plant-comes-off-reading.md) | 1 | open |
 | [curves-alone-refuse-area](curves-alone-refuse-area.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
 | [generous-ring-refused](generous-ring-refused.md) | 2 | open |
@@ -147,6 +148,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [dear-generator-no-schedule](dear-generator-no-schedule.md) | 1 | fixed |
 | [declare-repeat-acked](declare-repeat-acked.md) | 1 | fixed |
 | [delayed-row-recloses-breaker](delayed-row-recloses-breaker.md) | 1 | fixed |
+| [derated-farm-rescales-dropped-row](derated-farm-rescales-dropped-row.md) | 1 | fixed |
 | [dispatch-misses-mixed-capacitors](dispatch-misses-mixed-capacitors.md) | 1 | fixed |
 | [dispatch-refuses-inside](dispatch-refuses-inside.md) | 1 | fixed |
 | [dispatchable-load-fakes-security](dispatchable-load-fakes-security.md) | 1 | fixed |
@@ -637,6 +639,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [two-names-close-open-breaker](two-names-close-open-breaker.md) | 1 | fixed |
 | [two-rehearsal-disks-oust-live](two-rehearsal-disks-oust-live.md) | 1 | fixed |
 | [two-stale-copies-forget](two-stale-copies-forget.md) | 1 | fixed |
+| [type-column-empties-list](type-column-empties-list.md) | 1 | fixed |
 | [undone-step-revives-older-list](undone-step-revives-older-list.md) | 1 | fixed |
 | [unheld-island-called-secure](unheld-island-called-secure.md) | 1 | fixed |
 | [unit-swap-called-lost-limit](unit-swap-called-lost-limit.md) | 1 | fixed |

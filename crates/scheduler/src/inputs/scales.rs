@@ -100,7 +100,9 @@ fn shrinkages(before: &Scaled, now: &Scaled) -> Vec<f64> {
         let before = before.get(place).filter(|it| it.len() == now.len())?;
         Some([before, now].map(sum))
     });
-    let mut pairs = Vec::from_iter(in_place.reduce(|a, b| [a[0] + b[0], a[1] + b[1]]));
+    let have_all_changed = (in_place.clone()).all(|[old, new]| (old / new - 1.0).abs() > ROUNDING);
+    let in_place = in_place.reduce(|a, b| [a[0] + b[0], a[1] + b[1]]);
+    let mut pairs = Vec::from_iter(in_place.filter(|_| have_all_changed));
     // The larger share of either case's MW that the other has too, if the figures were so many times larger.
     let explained = |factor: f64| {
         let mw = common_mw(&old, &new, factor);
@@ -225,6 +227,10 @@ fn a_unit_is_new_however_the_elements_are_listed_but_only_if_figures_and_forecas
             }
         }
     }
+    // One of three equal farms is derated.
+    let [whole, derated] = [100.0, 20.0].map(|mw| [(2, 100.0), (3, 100.0), (4, mw)]);
+    assert_eq!(unit(&whole, &derated, [1.5; 2]), None);
+    assert_eq!(unit(&derated, &whole, [0.7; 2]), None);
     // A restated figure may happen to be another's old one.
     let renumbered = [(7, 4.0), (8, 8.0)];
     assert_eq!(unit(&two, &renumbered, [0.5; 2]), Some(0.5));
