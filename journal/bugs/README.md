@@ -11,6 +11,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 
 | bug | rank | state |
 | --- | --- | --- |
+| [handover-revives-withdrawn-rows](handover-revives-withdrawn-rows.md) | 1 | open |
 | [tripped-plant-comes-off-reading](tripped-plant-comes-off-reading.md) | 1 | open |
 | [curves-alone-refuse-area](curves-alone-refuse-area.md) | 2 | open |
 | [dense-lattice-too-slow](dense-lattice-too-slow.md) | 2 | open |
@@ -51,6 +52,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [memory-passes-bound-on-five-replicas](memory-passes-bound-on-five-replicas.md) | 3 | open |
 | [miss-overstates-q](miss-overstates-q.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
+| [note-ahead-holds-successor](note-ahead-holds-successor.md) | 3 | open |
 | [paced-feed-gaps-handover](paced-feed-gaps-handover.md) | 3 | open |
 | [plain-sets-shrank](plain-sets-shrank.md) | 3 | open |
 | [plan-curtails-curve-plant](plan-curtails-curve-plant.md) | 3 | open |
@@ -224,7 +226,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [half-filled-store-passes-for-whole](half-filled-store-passes-for-whole.md) | 1 | fixed |
 | [half-written-file-believed](half-written-file-believed.md) | 1 | fixed |
 | [handover-forgets-rows](handover-forgets-rows.md) | 1 | fixed |
-| [handover-revives-withdrawn-rows](handover-revives-withdrawn-rows.md) | 1 | fixed |
 | [healed-cut-delivers-disbelieved-state](healed-cut-delivers-disbelieved-state.md) | 1 | fixed |
 | [held-energy-is-paid-every-cycle](held-energy-is-paid-every-cycle.md) | 1 | fixed |
 | [held-exchange-locks-area-out](held-exchange-locks-area-out.md) | 1 | fixed |
@@ -1391,7 +1392,6 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [no-archive-by-default](no-archive-by-default.md) | 3 | fixed |
 | [no-holes-end-pruning](no-holes-end-pruning.md) | 3 | fixed |
 | [no-tube-shrinks-every-witness](no-tube-shrinks-every-witness.md) | 3 | fixed |
-| [note-ahead-holds-successor](note-ahead-holds-successor.md) | 3 | fixed |
 | [old-409-blocks-handover](old-409-blocks-handover.md) | 3 | fixed |
 | [old-backup-renames-cluster](old-backup-renames-cluster.md) | 3 | fixed |
 | [old-chp-newer-forecast-refused](old-chp-newer-forecast-refused.md) | 3 | fixed |

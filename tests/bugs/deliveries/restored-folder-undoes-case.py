@@ -4,6 +4,7 @@ A case that has line 2 out gets 200. The running scheduler's whole folder is the
 With `--control` the scheduler has its instance.
 """
 
+import shutil
 import subprocess
 import time
 
@@ -19,7 +20,13 @@ def check():
         shims.no_inotify(c, one)
     c.start(one)
     c.expect("its port", lambda: c.health(one)[0] == 200)
-    subprocess.run(["cp", "-a", TOP / one / "input", TOP / "backup"], check=True)
+
+    def back_up():
+        """It fails if a file is renamed meanwhile."""
+        shutil.rmtree(TOP / "backup", ignore_errors=True)
+        return subprocess.run(["cp", "-a", TOP / one / "input", TOP / "backup"]).returncode == 0
+
+    c.expect("a backup", back_up)
     answer = c.put(one, "transmission.m", CASE.replace("1 -360 360]", "0 -360 360]"), 20)
     if answer[0] != 200:
         raise Stuck(f"PUT answered {answer}")

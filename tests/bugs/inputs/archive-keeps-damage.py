@@ -3,14 +3,15 @@ Can the summaries that are archived afterwards be proved again?"""
 
 import time
 
-from harness import CONTROL, TOP, main, say
+from harness import CONTROL, TOP, main, say, until
 from harness.upkeep import Upkeep
 
 
 def check():
     x = Upkeep(with_ties=False)
     x.go_live()
-    x.play_cycle()
+    first, _ = x.play_cycle()
+    x.expect("the first proof", (TOP / f"a001/archive/cycle-{first}.proof").exists)
     pack = max((TOP / "a001/archive/pages").iterdir(), key=lambda it: it.stat().st_size)
     if not CONTROL:
         data = bytearray(pack.read_bytes())
@@ -20,6 +21,8 @@ def check():
     lost = []
     for _ in range(4):
         cycle, schedule = x.play_cycle()
+        # A result doesn't wait for the archive.
+        until((TOP / f"a001/archive/cycle-{cycle}.proof").exists, 10)
         if x.run("audit", schedule, "--proof", f"a001/archive/cycle-{cycle}.proof")[0]:
             lost.append(cycle)
     x.run("reprove", f"a001/archive/cycle-{cycle}.proof")
