@@ -85,3 +85,51 @@ Coverage, safety, one day's value and the costs against Ipopt had hardly moved. 
 
 The registry's calm cycle for 3,800 areas (`fan_in --runs 1 --areas 3800 calm`) ran once each on `93c18e92` and `ae84ef1a`. The last result went from 1.70 to 0.57 s, the last patch from 4.4 to 2.2 s, and the replicas' CPU from 49 to 32 s.
 With 10,000 clients, `fan_in` printed its figures but had not exited after 220 s. `bench/failover.py --repeats 2`, which ran next, printed nothing in its 120 s.
+
+## A nation on many machines
+
+`bench/many_machines.py --seed 90417 --operators 900 --apart 110` gives 3,800 areas of 500 to 3,000 buses, a third under one operator. They share 24 eight-core machines with links of 1 Gbit/s.
+The grid is PGLib-OPF's `case2869_pegase`, with ramps and every branch's outage, on an uncongested day. Its powers are multiplied by four, to make room for the areas. Each storm updates 3,000 areas and the schedulers' forecast.
+
+### With a pool and public networks
+
+With `--pool --public FLEET --gates ready calm 30 30 30 30`, the largest operator's 1,266 areas run as a balanced [pool](../docs/pool.md) on eight of the machines, and 380 areas are from [public networks](../docs/figures/public-grids.md).
+The pool's meters and stores are read only at the start. The first two gates wait for every full summary. Since the later ones don't, areas save coarse summaries first throughout.
+
+| | required; goal | the whole cycle | until the last summary | gate to published | gate to the last result |
+| --- | --- | --- | --- | --- | --- |
+| A storm | 20; 10 | **42.3** | 32.6 | 5.8 | 9.6 |
+| The calm cycle after it | 8; 4 | **30.5** | 15.5 | 14.3 | 14.9 |
+
+**Both targets are missed by far.** The areas' arithmetic sets a storm's gate, and the slowest machine takes nearly twice as long as an even share would.
+A calm gate that closes so soon leaves little time for a [rehearsal](../docs/scheduler.md#before-the-gate), so most of its solve comes after it. [The journal](where-time-goes.md) says what the machines did in each phase.
+
+The other four gates close 30 s after a storm, and each fault comes 12 s after that storm. A fault may add 3 s, and cause no fallback.
+
+| fault | gate to the last result | added | on fallback | coarse |
+| --- | --- | --- | --- | --- |
+| None | 8.1 | | 0 | 315 |
+| The site of the leader and the active scheduler is cut off | 10.4 | 2.4 | 0 | 417 |
+| A follower's link falls to 10 Mbit/s | 14.6 | **6.5** | 0 | 446 |
+| A machine of the pool loses power | 27.7 | **19.6** | **1** | 573 |
+
+Each row is another storm, so a second or two of what is added may be chance. In the last, an area [withdrew after the gate](bugs/late-withdrawal-costs-solve.md), and the second solve took 12 s of what was added. The dead machine's 173 areas all had outputs again within 12 s.
+
+`flexgate recheck` found no [promise](../docs/promises.md) broken, and no area failed a verification. `spread replay` put 18,786 sets of outputs through a power flow, from the whole pool and four other machines, and all passed.
+A replica's memory peaked at 1.2 GB, and a scheduler's at 8.2 GB.
+
+### Against 0.5.0
+
+With `--gates ready calm ready calm`, every area is a generated one and has no standby. The two programs ran in turn on the same machines, which were slower than those above. Neither run's promises or outputs were checked.
+
+| | a build shortly before 0.6.0 | 0.5.0 |
+| --- | --- | --- |
+| The first storm | 46.7 | 53.4 |
+| until its last summary | 36.9 | 32.7 |
+| from its gate to the last result | 9.8 | 20.7 |
+| The second storm | 62.6 | Ended after 130 s, with two summaries still to come |
+| from its gate to the last result | 10.3 | |
+| The calm cycles | 31.3, 30.9 | 27.5 |
+| A scheduler's peak memory, GB | 8.4 | 7.5 |
+
+0.6.0 is about twice as fast after a storm's gate. **Its areas do more work, and its calm cycle is slower.**

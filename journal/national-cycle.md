@@ -107,7 +107,7 @@ The solve now goes on from a calm rehearsal and from a first solve, and `miss` i
 
 ## The fourth run
 
-`689913c7` and then 0.5.0 gave [these figures](../docs/figures/many-machines.md#against-050), and `b73989cf` those of the forty machines.
+`689913c7` and then 0.5.0 gave [these figures](figures-0.6.0.md#against-050), and `b73989cf` those of the forty machines.
 
 | | first storm | calm | second storm | calm | 0.5.0: storm | calm |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -127,7 +127,7 @@ The third run's faults were drowned by bugs, most of which are fixed. What do th
 
 ## The fifth run
 
-[The figures](../docs/figures/many-machines.md#with-a-pool-and-public-networks) are this run's, of `b73989cf`, and [its phases](where-time-goes.md#after-them) are set beside the third's. No solve was ruined, and no area stalled, but no machine was starved either.
+[The figures](figures-0.6.0.md#with-a-pool-and-public-networks) are this run's, of `b73989cf`, and [its phases](where-time-goes.md#after-them) are set beside the third's. No solve was ruined, and no area stalled, but no machine was starved either.
 
 - We ran `pool balance` twice. The first came just after the first summaries, and moved 236 areas. The second, in a calm, moved 161 more. So its measure of a machine's speed is easily upset.
 - The same area withdrew after the sixth gate in this run and in the third, [with no new input](bugs/late-withdrawal-costs-solve.md). So it is probably no effect of the dead machine.
