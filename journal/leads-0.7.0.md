@@ -42,7 +42,9 @@ Nor has any tried the bounds on blocking work in pools, gateways and schedulers,
 | | A pool that balances itself makes handovers that nobody ordered, so their known gaps can come in plain use. A target that can't reach the registry may get orders over and over |
 | | A takeover keeps no summary if the old copy is cut off only from the registry. One with a paused standby gave `unverifiable` |
 | | Seen under heavy load: `gateway --check` found no `profiles.csv` while its area was taking the folder in, and an area that had saved a summary and was killed had no `network.m` in `kept` |
-| Speed | `Reserves::of` is 7% of the arithmetic on a national machine, and about 1% on ours. It may be subnormal numbers, or the cache |
+| | Two successors of a national pool's lost machine reported `unverifiable`, for lack of the scheduled proof |
+| Speed | National results take three times 0.6.0's CPU time, and nobody has profiled that path |
+| | `Reserves::of` is 7% of the arithmetic on a national machine, and about 1% on ours. It may be subnormal numbers, or the cache |
 | | `reactive.csv` had not come 45 s after a stressed day's schedule, since its study sleeps while a search goes on |
 | | One mesh with curves got its later periods back after 25 to 75 s, where it had taken under 25 |
 | Payments | If a forecast raises a section between the gate and publishing, and the tie is then switched, an idle neighbour is paid |
