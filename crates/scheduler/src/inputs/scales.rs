@@ -98,8 +98,9 @@ fn shrinkages(before: &Scaled, now: &Scaled) -> Vec<f64> {
     let sum = |figures: &Vec<f64>| figures.iter().sum::<f64>();
     let in_place = now.iter().filter_map(|(place, now)| {
         let before = before.get(place).filter(|it| it.len() == now.len())?;
-        Some([before, now].map(sum))
+        Some(before.iter().zip(now).map(|(old, new)| [*old, *new]))
     });
+    let in_place = in_place.flatten();
     let have_all_changed = (in_place.clone()).all(|[old, new]| (old / new - 1.0).abs() > ROUNDING);
     let in_place = in_place.reduce(|a, b| [a[0] + b[0], a[1] + b[1]]);
     let mut pairs = Vec::from_iter(in_place.filter(|_| have_all_changed));
@@ -227,8 +228,8 @@ fn a_unit_is_new_however_the_elements_are_listed_but_only_if_figures_and_forecas
             }
         }
     }
-    // One of three equal farms is derated.
-    let [whole, derated] = [100.0, 20.0].map(|mw| [(2, 100.0), (3, 100.0), (4, mw)]);
+    // One of a bus's three equal farms is derated.
+    let [whole, derated] = [100.0, 20.0].map(|mw| [(2, 100.0), (2, 100.0), (2, mw)]);
     assert_eq!(unit(&whole, &derated, [1.5; 2]), None);
     assert_eq!(unit(&derated, &whole, [0.7; 2]), None);
     // A restated figure may happen to be another's old one.
