@@ -179,6 +179,7 @@ The [docs](../README.md) describe the present.
 | | [fault-tests](fault-tests.md) | What the drills found |
 | | [simulation](simulation.md) | The seeded simulation |
 | | [public-benchmarks](public-benchmarks.md) | Judging sets on public grids |
+| | [figures-0.7.0](figures-0.7.0.md) | One machine against 0.6.0, with the fixes' cost apart from the levers' gain |
 | | [figures-0.6.0](figures-0.6.0.md), [earlier-figures](earlier-figures.md) | The main job against 0.5.0, and the figures that have left the manual |
 | | [audit](audit.md) | An independent audit of the promises |
 | | [leads-area](leads-area.md), [leads-tools](leads-tools.md) | Suspicions that were tried, and what came of each |
