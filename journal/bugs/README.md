@@ -49,6 +49,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [large-fleet-stays-on-hung-replica](large-fleet-stays-on-hung-replica.md) | 3 | open |
 | [large-put-keeps-memory](large-put-keeps-memory.md) | 3 | open |
 | [last-tap-ends-set](last-tap-ends-set.md) | 3 | open |
+| [live-sets-trail-last-release](live-sets-trail-last-release.md) | 3 | open |
 | [memory-passes-bound-on-five-replicas](memory-passes-bound-on-five-replicas.md) | 3 | open |
 | [miss-overstates-q](miss-overstates-q.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
