@@ -54,6 +54,7 @@ The open ones come first, and [the known issues](../../docs/known-issues.md) say
 | [miss-overstates-q](miss-overstates-q.md) | 3 | open |
 | [needless-tolerance](needless-tolerance.md) | 3 | open |
 | [note-ahead-holds-successor](note-ahead-holds-successor.md) | 3 | open |
+| [ordered-move-fails-now-and-then](ordered-move-fails-now-and-then.md) | 3 | open |
 | [paced-feed-gaps-handover](paced-feed-gaps-handover.md) | 3 | open |
 | [plain-sets-shrank](plain-sets-shrank.md) | 3 | open |
 | [plan-curtails-curve-plant](plan-curtails-curve-plant.md) | 3 | open |

@@ -16,7 +16,9 @@ def check():
     pool, follower = running(areas=6)
     for delay_s in [1.0] if CONTROL else [0.9 + n / 10 for n in range(8)]:
         for area in pool.areas:
-            pool.pool("m1", "move", area, "m1")
+            # A move that only sets the scene may be given again: see `ordered-move-fails-now-and-then`.
+            if pool.pool("m1", "move", area, "m1", check=False).returncode:
+                pool.pool("m1", "move", area, "m1")
         pool.settle()
         words = [FLEXGATE, "pool", "--folder", "m2", "--patience=20", "balance"]
         balance = subprocess.Popen(words, cwd=TOP, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
